@@ -6,6 +6,7 @@ from support.gateway import reading_from
 from support.pmu import run_of
 
 from swingwatch.archive.readers import Readers
+from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway import waveforms
 from swingwatch.gateway.waveforms import WaveformReader, rate_for
@@ -24,7 +25,8 @@ class Simulated:
 
 
 def reader():
-    return WaveformReader(reading_from(Simulated(), Readers(None)))
+    context = NodeContext(None, ClusterConfig(nodes=[], hostile_budget=0), "gateway-0")
+    return WaveformReader(reading_from(Simulated(), Readers(context)))
 
 
 @pytest.mark.parametrize("rate", [rate_for(19), 120])

@@ -23,6 +23,15 @@ class Readers:
         self._running: set[int] = set()
         self._waiting: dict[asyncio.Event, int] = {}  # with the area of each
 
+    @property
+    def used_s(self) -> float:
+        """The processor time of all its work so far."""
+        return sum(self._workers.used_s.values())
+
+    def pmus(self, area: int) -> int:
+        """As the description gives them, or 0."""
+        return sum(n.pmus for n in self._context.config.with_role("area") if n.number == area)
+
     def close(self) -> None:
         self._workers.close()
 

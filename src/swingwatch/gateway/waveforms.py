@@ -1,5 +1,6 @@
 """An area's raw samples as the waveforms that a person looks at."""
 
+import math
 from collections import Counter
 from collections.abc import AsyncIterator, Hashable, Iterable, Sequence
 from contextlib import aclosing
@@ -27,7 +28,9 @@ PIECE_S, EDGE_S = 30, 1  # decoded at once at most, and more on each side for th
 MOST_BYTES = 128 << 20  # for a piece. The shortest holds 3,000 PMUs of 12 phasors at 60 frames/s
 MOST_TRACES = 64  # stations, and as many lines
 MOST_NAMES = 50_000  # likewise, of those that are only listed. 2,000 PMUs have under 20,000 lines
-READ_S = (20.0, 0.2)  # of the processor's time: for a read, and for each second of its span
+# Of the processor's time: for a read, and at most for each second of it. 2,000 PMUs take 1.7 s.
+READ_S = (20.0, 4.0)
+SECOND_S = (0.2, 0.004)  # for each second of an area whose `pmus` are given, and more for each PMU
 SHAPE_AREAS = 16
 TOPS_HZ = {RATE_HZ: FAST_ABOVE_HZ, 60: 25, 120: 50, 240: 120}  # by each rate that can be drawn
 
@@ -110,7 +113,9 @@ class WaveformReader:
         return await self._filled(read, to_s)
 
     async def _filled(self, read: Waveforms, to_s: int) -> Waveforms:
-        limit_s = READ_S[0] + READ_S[1] * (to_s - read.start_s)
+        pmus = self._readers.pmus(read.area) or math.inf
+        second_s = min(READ_S[1], SECOND_S[0] + SECOND_S[1] * pmus)
+        limit_s = READ_S[0] + second_s * (to_s - read.start_s)
         return await self._readers.read(read.area, partial(_from_stores, read, to_s), limit_s)
 
     async def read_all(

@@ -62,17 +62,18 @@ async def test_ny4_an_area_whose_frames_raise_costs_the_others_no_look():
     assert not found[0] and found[1][60][0].usable
 
 
-async def test_liars_share_a_fixed_time_in_a_survey_and_a_large_area_gets_more():
+async def test_liars_share_a_fixed_time_in_a_survey_and_large_areas_get_the_rest():
     (stores := Stores()).runs_of = tone
-    needs_s, used_s, readers = {0: 0.1, 1: 25, 2: 1e9, 3: 1e9, 4: 1e9}, [], Readers(None)
+    look_s, readers = {0: 0.1, 1: 4, 2: 4.5, 3: 1e9, 4: 1e9}, Readers(None)
 
-    def run(area, work, limit_s):
-        used_s.append(min(limit_s, needs_s[area]))
-        if needs_s[area] > limit_s:
-            raise Overrun
-        return work(stores)
+    async def run(area, work, limit_s):
+        async for look in work(stores):
+            readers._workers.used_s[area] += min(limit_s, look_s[area])
+            if (limit_s := limit_s - look_s[area]) < 0:
+                raise Overrun
+            yield look
 
-    readers._run = run
-    found = await looks._within_shares(readers, dict.fromkeys(needs_s, [60]), 3)  # noqa: RUF024
-    assert [area for area in found if found[area]] == [0, 1]
-    assert sum(used_s) <= sum(looks.SHARED_S)
+    readers._run, times_s = run, list(range(60, 960, 60))
+    found = await looks._within_shares(readers, dict.fromkeys(look_s, times_s), 2)
+    assert [len(own) for own in found.values()] == [15, 15, 15, 0, 0]
+    assert readers.used_s <= looks.SHARED_S[1] + 1e-6

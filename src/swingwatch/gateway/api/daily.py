@@ -1,5 +1,6 @@
 """The daily report."""
 
+import asyncio
 from contextlib import suppress
 from datetime import date, datetime, time, timedelta
 from typing import get_args
@@ -21,6 +22,8 @@ from swingwatch.phasor.readers.source import zone_named
 
 routes = Routes()
 
+SURVEY_S = 60.0  # of waiting for it. Liars can make a survey take minutes, and it then goes on
+
 MOST_EVENTS = 1000
 UNRECORDED = "Nothing is known from {} to {}. The monitor was stopped, or its records are lost."
 
@@ -38,9 +41,8 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
         raise Problem(400, "day must be one of the last 30")
     midnight = datetime.combine(day, time(), zone)
     from_s, to_s = int(midnight.timestamp()), min(int((midnight + timedelta(1)).timestamp()), now_s)
-    with suppress(UserError, Busy):  # the page says how many periods were looked at
-        if await gateway.survey.catch_up():  # the first pass may only find that samples came late
-            await gateway.survey.catch_up()
+    with suppress(UserError, Busy, TimeoutError):  # the page says how many periods were looked at
+        await asyncio.wait_for(asyncio.shield(_survey(gateway)), SURVEY_S)
     events = await events_of_day(gateway, from_s, to_s)
     lacking = {
         "This gateway lacks the records from {} to {}.": await gateway.digest.lacking(),
@@ -69,3 +71,8 @@ async def events_of_day(gateway: Gateway, from_s: int, to_s: int) -> list[Event]
     queries = every, confirmed, confirmed._replace(kinds=DANGEROUS)
     events = {event.id: event for query in queries for event in await gateway.events.find(query)}
     return sorted(events.values(), key=lambda event: event.start)
+
+
+async def _survey(gateway: Gateway) -> None:
+    if await gateway.survey.catch_up():  # the first pass may only find that samples came late
+        await gateway.survey.catch_up()

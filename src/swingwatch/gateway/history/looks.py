@@ -7,8 +7,8 @@ import asyncio
 import logging
 import random
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
-from contextlib import closing, suppress
+from collections.abc import AsyncGenerator, Iterable, Mapping
+from contextlib import aclosing, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -49,8 +49,9 @@ MOST_PMUS = 4000  # of one area, which may lie
 SUSPECT_OVER_USUAL = 4  # in roughness. Well under the factor at which an area calls a PMU noisy
 EARLIER_EVERY = 72  # periods. So many of the month's files say which PMUs there should be
 # Of the processor's time in one survey. Each area first gets so little that all the liars together
-# use no more than the first. Those that need more then share the second.
-SHARED_S = (60.0, 150.0)
+# use no more than the first. Those that need more then share what is left of the second.
+SHARED_S = (60.0, 300.0)
+LEAST_SHARE_S = 2.0  # less is not worth the start of another worker
 RANGES_S = 2.0  # to look through one area's ranges
 
 Shares = dict[int, dict[str, float]]  # of usable samples, by area and PMU
@@ -122,24 +123,26 @@ def _metering(context: NodeContext) -> set[int]:
 async def _within_shares(
     readers: Readers, times_s: dict[int, list[int]], hostile_budget: int
 ) -> dict[int, Looks]:
-    """An area that cannot be read has no looks, and costs the others none."""
+    """An area that cannot be read lacks its own looks, and costs the others none."""
     looks: dict[int, Looks] = {area: {} for area in times_s}
 
-    async def too_costly(areas: list[int], limit_s: float) -> list[int]:
-        found = []
-        for area in areas:
-            try:
-                work = partial(_looks, area, times_s[area])
-                looks[area] = await readers.read(area, work, limit_s)
-            except TooCostly:
-                found.append(area)
-            except Unreadable as error:
-                log.warning("%s", error)
-        return found
+    async def needs_more(area: int, limit_s: float) -> bool:
+        work = partial(_looks, area, [at_s for at_s in times_s[area] if at_s not in looks[area]])
+        try:
+            async with aclosing(readers.stream(area, work, limit_s)) as results:
+                async for taken in results:
+                    looks[area] |= taken
+        except TooCostly:
+            return True
+        except Unreadable as error:
+            log.warning("%s", error)
+        return False
 
-    left = await too_costly(list(times_s), least_s := SHARED_S[0] / (hostile_budget + 1))
-    if left and SHARED_S[1] / len(left) > least_s:
-        await too_costly(left, SHARED_S[1] / len(left))
+    left, share_s = list(times_s), SHARED_S[0] / (hostile_budget + 1)
+    while left := [area for area in left if await needs_more(area, share_s)]:
+        if (share_s := (SHARED_S[1] - readers.used_s) / len(left)) < LEAST_SHARE_S:
+            log.warning("the samples of areas %s take too long to look at", left)
+            break
     return looks
 
 
@@ -174,13 +177,15 @@ async def path_flows(
     context: NodeContext, archive: Archive, times_s: list[int]
 ) -> dict[str, float]:
     """Reads only the paths' areas, and saves nothing."""
-    looks = {area: await _looks(area, times_s, archive) for area in _metering(context)}
+    looks = {area: Looks() for area in _metering(context)}
+    for area, own in looks.items():
+        async for taken in _looks(area, times_s, archive):
+            own |= taken
     return _period(context, times_s, looks, stored.PeriodMeans())[1].mw
 
 
-async def _looks(area: int, times_s: list[int], archive: Archive) -> Looks:
-    """Those that its frames spoil are left out."""
-    looks = Looks()
+async def _looks(area: int, times_s: list[int], archive: Archive) -> AsyncGenerator[Looks]:
+    """One at a time, without those that its frames spoil."""
     for at_s in times_s:
         try:
             with own_part(area):
@@ -189,10 +194,10 @@ async def _looks(area: int, times_s: list[int], archive: Archive) -> Looks:
                     is_awaited = not await _acknowledged(area, [at_s], archive)
                     if not is_awaited:  # its samples may have come only just now
                         look = await _look(archive, area, at_s)
-                looks[at_s] = look, is_awaited
         except Unreadable as error:
             log.warning("%s", error)
-    return looks
+        else:
+            yield {at_s: (look, is_awaited)}
 
 
 def _period(

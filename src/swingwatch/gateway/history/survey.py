@@ -37,7 +37,7 @@ from swingwatch.ledger.client import Unavailable
 
 STORED_WITHIN_S = 10
 FIRST_RECORD_S = 3.0
-PERIODS_AT_ONCE, LONGEST_S = 6, 300.0
+PERIODS_AT_ONCE, LONGEST_S = 6, 600.0
 UNCOUNTED_LOOKS = PERIOD_S // LOOK_EVERY_S  # so a mean of 0.8.0 yields only to a whole one
 FROM_A_BACKUP = None  # as a row's `settled`. It is surveyed again, and loses no path by that
 

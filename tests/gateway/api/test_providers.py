@@ -34,7 +34,8 @@ async def rig(tmp_path):
         ):
             return web.json_response({"error": "invalid_client"}, status=401)
         if refusal := provider.refusals.get((await request.post()).get("refresh_token")):
-            return web.json_response({"error": refusal[1]}, status=refusal[0])
+            body = refusal[1] and f'{{"error": "{refusal[1]}"}}'
+            return web.Response(text=body, status=refusal[0])
         if request.path in ("/token", "/userinfo") and provider.is_disabled:
             return web.json_response({"error": "invalid_grant"}, status=400)
         return web.json_response(provider.user if request.path == "/userinfo" else provider.said)
@@ -244,6 +245,7 @@ async def test_each_account_is_checked_whatever_the_provider_says_of_the_others(
         (503, "temporarily_unavailable"): "operator",
         (401, "invalid_client"): "operator",
         (400, "invalid_grant"): None,
+        (400, ""): None,  # Glewlwyd, of a removed account
     }
     sessions, gateway = [], rig.gateways[0]
     for number, refusal in enumerate(fates):
@@ -257,6 +259,15 @@ async def test_each_account_is_checked_whatever_the_provider_says_of_the_others(
     await sign_in.check_accounts(gateway)
     assert await role_of(rig, sessions[1]) == "operator"
     assert not gateway.security.problems["accounts"]
+
+
+async def test_a_refresh_token_that_may_not_be_used_vouches_for_nobody(rig):
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    rig.provider.refusals["r"] = 403, ""
+    for role in "operator", "operator", "viewer":
+        await sign_in.check_accounts(rig.gateways[0])
+        assert await role_of(rig, token) == role
+        rig.now_s += sign_in.ACCOUNTS_EVERY_S + 20
 
 
 async def test_an_access_token_that_has_run_out_ends_no_session(rig):

@@ -41,7 +41,8 @@ ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256",
 ANSWER_S, REFRESH_S, CLOCK_SLACK_S = 3.0, 120.0, 60
 REFUSED = 400, 401  # what UserInfo answers to a token that is no longer good
 # What providers answer to a refresh token that is no longer good. Other errors are not about it.
-ACCOUNT_REFUSED = "invalid_grant", "invalid_request", "invalid_token", "access_denied"
+ACCOUNT_REFUSED = "invalid_grant", "invalid_request", "invalid_token", "access_denied", "status 400"
+REFRESH_IS_OFF = "unauthorized_client", "unsupported_grant_type", "status 403"
 MOST_BYTES = 1 << 20
 
 
@@ -179,6 +180,9 @@ async def _has_ended(gateway: Gateway, endpoints: Endpoints, holder: Holder) -> 
         raise
     if (error := given.get("error")) in ACCOUNT_REFUSED:
         return True
+    if error in REFRESH_IS_OFF and holder.vouched_until is None:  # as if it had no refresh token
+        unchecked = replace(holder, vouched_until=now_s + UNCHECKED_S - int(ACCOUNTS_EVERY_S))
+        await asyncio.to_thread(renew_session, folder, unchecked)
     if error:
         raise Problem(503, f"the provider answers {printable(str(error))[:LONGEST_NAME]}")
     new = str(given.get("refresh_token") or old)
@@ -311,6 +315,8 @@ async def _ask(
                     response.raise_for_status()
                 while len(body) < MOST_BYTES and (more := await response.content.readany()):
                     body += more
+        if not (response.ok or body):  # Glewlwyd gives no reason
+            return {"error": f"status {response.status}"}
         return msgspec.json.decode(body, type=shape)
     except (aiohttp.ClientError, ValueError, msgspec.DecodeError, RecursionError, OSError) as error:
         why = str(error) or "it did not answer in time"

@@ -25,6 +25,7 @@ from swingwatch.gateway.history.baselines import STEP_S_BY_DAYS, read_baselines
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import EventIndex
+from swingwatch.gateway.history.recent_events import RecentEvents
 from swingwatch.gateway.history.retention import keep_retaining
 from swingwatch.gateway.history.sealed_flows import keep_exchanging
 from swingwatch.gateway.history.survey import Survey
@@ -165,7 +166,8 @@ class Gateway:
 
     async def _run_events(self) -> None:
         async def retain() -> None:
-            await keep_retaining(self.events, self.archive, self.clock, self.context.config)
+            events = RecentEvents(self.events, self.feed)
+            await keep_retaining(events, self.archive, self.clock, self.context.config)
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())

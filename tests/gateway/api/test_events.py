@@ -314,6 +314,25 @@ async def test_the_stores_are_asked_to_keep_the_samples_of_all_but_ordinary_ring
     }
 
 
+async def test_events_are_held_while_the_index_cannot_answer(rig, monkeypatch):
+    async def still_reading(*_):
+        raise event_index.Behind
+
+    monkeypatch.setattr("swingwatch.gateway.history.retention.PASS_EVERY_S", 0.02)
+    monkeypatch.setattr("swingwatch.gateway.history.recent_events.PATIENCE_S", 0.05)
+    monkeypatch.setattr(event_index.EventIndex, "find", still_reading)
+    start = rig.end + 2
+    rig.publish(notice(), count=5)
+    rig.publish(count=400)  # after which that event is final
+    await rig.start(0)
+    await until(lambda: rig.stores.holds)
+    later = rig.end + 2
+    rig.publish(notice(), count=5)
+    await until(lambda: len(rig.stores.holds) == 2)
+    assert rig.stores.holds.keys() == {f"event-{start}-1130", f"event-{later}-1130"}
+    assert rig.stores.holds[f"event-{start}-1130"] == (start - 50, start + 28, None, 2)
+
+
 async def test_op40_an_event_just_before_a_long_stop_is_held_while_its_samples_last(
     rig, monkeypatch
 ):

@@ -15,7 +15,8 @@ from swingwatch.events import Event
 from swingwatch.events.sightings import Kind, Sighting
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.history.database import DiskTrouble
-from swingwatch.gateway.history.event_index import Behind, EventIndex, Query
+from swingwatch.gateway.history.event_index import Behind, Query
+from swingwatch.gateway.history.recent_events import RecentEvents
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, span_shown
 from swingwatch.ledger.client import Unavailable
 
@@ -68,7 +69,7 @@ def holds_of(event: Event, now_s: float, retention_s: float) -> Iterator[WantedH
 
 
 async def keep_retaining(
-    events: EventIndex, archive: Archive, clock: ClusterClock, config: ClusterConfig
+    events: RecentEvents, archive: Archive, clock: ClusterClock, config: ClusterConfig
 ) -> None:
     """Every gateway asks for the same holds, so losing one loses none."""
     retention_s, retainer = config.archive.retention_s, Retainer(events, archive, config)
@@ -85,7 +86,7 @@ async def keep_retaining(
 class Retainer:
     """Within a rank, areas take turns, so that liars' events wait only behind their own."""
 
-    def __init__(self, events: EventIndex, archive: Archive, config: ClusterConfig) -> None:
+    def __init__(self, events: RecentEvents, archive: Archive, config: ClusterConfig) -> None:
         self._events, self._archive, self._config = events, archive, config
         self._asked: dict[str, WantedHold] = {}
         self._due: dict[str, WantedHold] = {}

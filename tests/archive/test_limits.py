@@ -188,4 +188,4 @@ async def test_fc1_a_refilled_store_needs_what_the_others_do(rig):
     await eventually(lambda: len(rig.held(erased)) == 20)
     rig.skipped_s = 40
     most = rig.stores[other].disk.samples.usage[0] / 339 * 25.25 * 3600
-    assert 0.8 * most < rig.stores[erased].status().needed_bytes <= most
+    assert 0.8 * most < rig.stores[erased].disk.needs()[0] <= most

@@ -31,7 +31,7 @@ class Run:
         monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1500)
         monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", self.room_bytes)
 
-    def room_bytes(self, folder, _):
+    def room_bytes(self, folder, *_):
         store = self.rig.stores.get(folder.name)
         room = self.disk_bytes - (store.disk.samples.usage.total() if store else 0)
         self.was_full |= room <= 0

@@ -282,7 +282,7 @@ async def test_a_lying_half_uses_up_only_its_own_room(rig, monkeypatch, liar):
     """It borrows all that it may. Its partner then still stores nearly its whole share."""
     disk_bytes = 3e5
 
-    def room_bytes(folder, _):
+    def room_bytes(folder, *_):
         return disk_bytes - rig.stores[folder.name].disk.samples.usage.total()
 
     def measure():

@@ -21,7 +21,8 @@ def needs(sites, *, standbys=(), layout="lose-main", pmus=(1000, 200)):
     ("standbys", "flows"), [((), ("35.0", "7.0")), (("backup", "main"), ("42.0", "42.0"))]
 )
 def test_a_centre_needs_one_copy_of_what_the_other_may_have_to_send(standbys, flows):
-    disk = "for samples, and 873 GB for its stores."
+    """With standbys, a store also has room for both halves of the largest pair."""
+    disk = f"for samples, and {'1,600' if standbys else '873'} GB for its stores."
     assert needs(["main", "backup"], standbys=standbys) == [
         "The site backup needs {} Mbit/s in and {} Mbit/s out ".format(*flows) + disk,
         "The site main needs {1} Mbit/s in and {0} Mbit/s out ".format(*flows) + disk,

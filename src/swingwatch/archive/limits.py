@@ -37,10 +37,10 @@ class Allowance:
         return True
 
 
-def room_bytes(folder: Path, settings: ArchiveSettings, reserves: int = 1) -> int:
+def room_bytes(folder: Path, settings: ArchiveSettings, reserves: float = 1) -> int:
     """Free space above the reserve, which is left for the ledger and the rest of the machine."""
     disk = shutil.disk_usage(folder)
-    return disk.free - reserves * min(settings.reserve_bytes, disk.total // 20)
+    return disk.free - round(reserves * min(settings.reserve_bytes, disk.total // 20))
 
 
 def needed_bytes(settings: ArchiveSettings, bytes_per_s: float) -> float:
@@ -48,16 +48,26 @@ def needed_bytes(settings: ArchiveSettings, bytes_per_s: float) -> float:
     return bytes_per_s * (settings.retention_s + SLACK_S)
 
 
+def by_larger_half(sizes: Mapping[int, float]) -> dict[int, int]:
+    """From each half's to each area's."""
+    return {area_of(half): round(max(sizes[half], sizes.get(~half, 0))) for half in sizes}
+
+
 def shares_bytes(
-    settings: ArchiveSettings, pmus: Mapping[int, int], capacity: float, used: Callable[[int], int]
+    settings: ArchiveSettings,
+    pmus: Mapping[int, int],
+    capacity: float,
+    used: Callable[[int], int],
+    load_pmus: float = 0,
 ) -> dict[int, float]:
     """What each area may take of a store's `capacity`. No area's own word counts, as it may lie.
 
     Areas whose size the description gives have room of their own, in proportion to it. The others
-    share the rest, and each may take `largest_share` equal parts of that.
+    share the rest, and each may take `largest_share` equal parts of that. The store must have room
+    for `load_pmus` at once, or else for all.
     """
     unsized = [area for area, count in pmus.items() if not count]
-    if not (total := sum(pmus.values())):
+    if not (total := load_pmus or sum(pmus.values())):
         return dict.fromkeys(unsized, capacity * settings.largest_share / max(1, len(unsized)))
     least = capacity * len(unsized) / len(pmus) / settings.largest_share
     rest = least and max(least, capacity - needed_bytes(settings, total * PMU_BYTES_PER_S))

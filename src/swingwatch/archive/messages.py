@@ -143,6 +143,7 @@ class Polled(_PolledAsReleased, kw_only=True):
     cannot_write: bool = False  # its disk is full, or fails
     held_usage: dict[int, int] = {}  # bytes by half, once it has counted them for these holds
     can_vouch: bool = False  # it answers `Vouch`, which a store of 0.8.0 takes for nonsense
+    area_needs: dict[int, int] = {}  # bytes for a whole retention, at the rates that it measures
 
 
 class Tail(StoreMessage):

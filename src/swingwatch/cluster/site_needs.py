@@ -3,14 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from swingwatch.archive.duties import duties
 from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes
-from swingwatch.archive.placement import (
-    COPIES,
-    COPIES_TO_ACKNOWLEDGE,
-    centres,
-    homes,
-    writable_stores,
-)
+from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_stores
 from swingwatch.config import ClusterConfig
 
 # With TCP's headers and 30% to spare, for a backlog.
@@ -46,10 +41,12 @@ def site_needs(config: ClusterConfig) -> Iterator[str]:
 
 
 def _store_gb(config: ClusterConfig) -> float:
-    """For one PMU. Each store must be able to take over from a lost one, or from a lost centre."""
-    sites = [node.site for node in writable_stores(config)]
-    left = min(map(sites.count, centres(config)), default=len(sites) - 1)
-    return needed_bytes(config.archive, PMU_BYTES_PER_S) * min(1, COPIES / max(1, left)) / 1e9
+    """For one PMU, on the store that needs the most. With no `pmus`, the areas count as equal."""
+    pmus = {node.number: node.pmus for node in config.with_role("area")}
+    sizes = pmus if any(pmus.values()) else dict.fromkeys(pmus or [0], 1)
+    of_store = duties(config)
+    load = max((of_store[node.name].load(sizes) for node in writable_stores(config)), default=0)
+    return needed_bytes(config.archive, PMU_BYTES_PER_S) * load / sum(sizes.values()) / 1e9
 
 
 def _pmus_carried(config: ClusterConfig) -> tuple[Counter[str], Counter[str]]:

@@ -99,7 +99,7 @@ async def test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can(
         needed = rig.stores[replaced].disk.samples.usage.total()
         sizes = {replaced: 1.5 * needed}
 
-        def room_bytes(folder, _):
+        def room_bytes(folder, *_):
             store = rig.stores.get(folder.name)
             return sizes.get(folder.name, 1 << 30) - (
                 store.disk.samples.usage.total() if store else 0

@@ -13,10 +13,12 @@ from pathlib import Path
 from statistics import median
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, digest_of
+from swingwatch.archive.duties import duties
 from swingwatch.archive.limits import (
     TIMELY_MS,
     UPGRADED_FILE,
     backlog_ms,
+    by_larger_half,
     needed_bytes,
     room_bytes,
     shares_bytes,
@@ -24,6 +26,7 @@ from swingwatch.archive.limits import (
     with_standbys,
 )
 from swingwatch.archive.messages import Refusal
+from swingwatch.archive.placement import areas_at, writable_stores
 from swingwatch.archive.spans import ALL_TIME, Span, common, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
@@ -84,6 +87,7 @@ class StoreFolder:
 class StoreDisk(StoreFolder):
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
+        self._name = context.name
         context.follow(lambda: self._take_areas(context.config))
         if absence := absence_of(self.folder):
             raise UserError(absence)
@@ -103,6 +107,9 @@ class StoreDisk(StoreFolder):
         marked = (int(each.suffix[1:]) for each in self.folder.glob(f"{EXPIRED_PREFIX}*"))
         self.first_slot = min(marked, default=0)  # earlier ones have expired
         self.room_bytes, self._shares = 0, dict[int, float]()
+        self._promised_bytes = math.inf  # of that room, to new samples of its own areas
+        self.awaited_bytes = 0  # kept from all samples, so that `surplus.py` can free more
+        self.area_needs: dict[int, int] = {}  # as of `measure`, by each area's larger half
         self.accepted_ms: Span = (0, 0)
         rooms = (int(each.suffix[1:]) for each in self.folder.glob(f"{HELD_PREFIX}*"))
         self._held_room_bytes = max(rooms, default=USUAL_HELD_BYTES)
@@ -120,6 +127,10 @@ class StoreDisk(StoreFolder):
         self.pmus = {node.number: node.pmus for node in config.with_role("area")}
         self.paired = {node.number for node in config.with_role("standby")}
         self.areas, self._hostile_budget = set(self.pmus), config.hostile_budget
+        self.duty, stores = duties(config)[self._name], writable_stores(config)
+        self._load_pmus = self.duty.load(self.pmus)
+        # An area that has left the cluster still has homes.
+        self._is_home = cache(lambda area: bool(areas_at(self._name, [area], stores)))
 
     def close(self) -> None:
         super().close()
@@ -128,9 +139,10 @@ class StoreDisk(StoreFolder):
     def measure(self) -> None:
         self.room_bytes = room_bytes(self.folder, self.settings)
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
-        shares = shares_bytes(self.settings, self.pmus, capacity, self._used_by_larger_half)
-        self._shares = with_standbys(shares, self.paired, capacity, self._hostile_budget)
-        self._lend(shares, capacity)
+        rates = self._rates()
+        self._share_out(capacity, rates)
+        self._keep_room(self._needs_at(rates))
+        self.room_bytes -= self.awaited_bytes
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
             newest = Counter(self.promises.newest_ms(self.areas))
             newest |= Counter(self.turned_away.newest_ms())
@@ -142,10 +154,41 @@ class StoreDisk(StoreFolder):
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
 
-    def _lend(self, shares: dict[int, float], capacity: int) -> None:
-        """Only once it knows what the areas need, and never the room that `pmus` keeps."""
-        if not self.samples.is_surveyed or not (rates := self._rates()):
+    def _share_out(self, capacity: int, rates: dict[int, float]) -> None:
+        pmus, used = self.pmus, self._used_by_larger_half
+        shares = shares_bytes(self.settings, pmus, capacity, used, self._load_pmus)
+        sized = {area: shares[area] for area in pmus if pmus[area]}
+        sized_bytes = sum(sized.values()) * self._load_pmus / max(1, sum(pmus.values()))
+        others = {area: shares[area] for area in pmus if not pmus[area]}
+        paired, budget = self.paired & others.keys(), self._hostile_budget
+        sized |= {~area: sized[area] for area in self.paired & sized.keys()}
+        self._shares = sized | with_standbys(others, paired, capacity - sized_bytes, budget)
+        if self.samples.is_surveyed and rates:
+            unused = sized_bytes - sum(min(self.used_bytes(half), sized[half]) for half in sized)
+            self._lend(rates, capacity, self.room_bytes - max(0, unused))
+
+    def _keep_room(self, needs: dict[int, float]) -> None:
+        """For new samples of its own areas, and to rewrite a slot that has others' as well."""
+        self.area_needs = by_larger_half(needs)
+        if not self.samples.is_surveyed:
+            self._promised_bytes = math.inf
             return
+        peaks = self._peak_needs()  # so that an area which is cut off or refused keeps its room
+        own = {
+            half: min(self.share_bytes(half), max(needs.get(half, 0), peaks.get(half, 0)))
+            for half in needs.keys() | peaks.keys()
+            if area_of(half) in self.duty.own
+        }
+        slot_bytes = round(sum(own.values()) / needed_bytes(self.settings, 1000 / SLOT_MS))
+        growth = sum(max(0, need - self.used_bytes(half)) for half, need in own.items())
+        self._promised_bytes = growth + slot_bytes
+
+    def rewriting_bytes(self) -> int:
+        """The room for a slot's new file. It is soon given back, so half the reserve may do."""
+        return room_bytes(self.folder, self.settings, 0.5)
+
+    def _lend(self, rates: dict[int, float], capacity: int, free: float) -> None:
+        """Only once it knows what the areas need, and never the room that `pmus` keeps."""
         needs = {half: needed_bytes(self.settings, rate) for half, rate in rates.items()}
         for half, need in self._peak_needs().items():  # so that one that is cut off keeps its room
             needs[half] = max(need, needs.get(half, 0))
@@ -157,17 +200,16 @@ class StoreDisk(StoreFolder):
         unsized = {
             half: size for half, size in self._shares.items() if not self.pmus[area_of(half)]
         }
-        sized = (area for area in self.areas if self.pmus[area])
-        free = self.room_bytes - sum(
-            max(0, shares[a] - self._used_by_larger_half(a)) for a in sized
-        )
         needs = dict.fromkeys(self.areas, usual) | needs
         self._shares |= with_loans(unsized, needs, self.used_bytes, free, capacity)
 
     def needs(self) -> dict[int, float]:
         """The bytes that each half will have when its oldest expire."""
+        return self._needs_at(self._rates())
+
+    def _needs_at(self, rates: dict[int, float]) -> dict[int, float]:
         kept_s, longer_s = needed_bytes(self.settings, 1), self.backlogs.overstay_s()
-        return {half: rate * (kept_s + longer_s[half]) for half, rate in self._rates().items()}
+        return {half: rate * (kept_s + longer_s[half]) for half, rate in rates.items()}
 
     def _rates(self) -> dict[int, float]:
         """Each half's bytes for a second of samples, in the newest slots."""
@@ -304,8 +346,9 @@ class StoreDisk(StoreFolder):
         return beyond_share or self.has_room_for(name.half)
 
     def has_room_for(self, half: int) -> bool:
-        """To repair its samples."""
-        return self.used_bytes(half) < REPAIR_SHARE * self.share_bytes(half)
+        """To repair its samples. Copies for an absent store get only the room that is spare."""
+        may_take = self.room_bytes > self._promised_bytes or self._is_home(area_of(half))
+        return may_take and self.used_bytes(half) < REPAIR_SHARE * self.share_bytes(half)
 
     async def expire(self) -> None:
         if self._may_lack_notes:

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
 
+from swingwatch.archive.limits import by_larger_half
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import PeerPoll, Polled
 from swingwatch.archive.store.disk import StoreDisk
@@ -104,6 +105,13 @@ class StorePeers:
         """The most that another store counts for each half, under the same holds as this one."""
         polls = (each for each in self._polls() if each.holds_digest == self._disk.holds.digest)
         return reduce(or_, (Counter(each.held_usage) for each in polls), Counter[int]())
+
+    def needed_bytes(self) -> int:
+        """What this store needs at the measured rates, also of the areas that it may take over."""
+        needs = self._disk.needs()
+        told = [by_larger_half(needs), *(each.area_needs for each in self._polls())]
+        sizes = reduce(or_, map(Counter, told), Counter[int]())
+        return round(max(sum(needs.values()), self._disk.duty.load(sizes)))
 
     def sampled_areas(self) -> set[int]:
         """Those of which some store has samples, whether or not they are still in the cluster."""

@@ -382,6 +382,7 @@ class Store:
             cannot_write=self.cannot_write,
             held_usage=self.trimmer.counted(),
             can_vouch=True,
+            area_needs=disk.area_needs,
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
@@ -411,7 +412,7 @@ class Store:
             started_at=self._started_at_s,
             held_bytes=self.disk.held_usage.total(),
             clock_s=self.disk.clock.wall(),
-            needed_bytes=round(sum(self.disk.needs().values())),
+            needed_bytes=self.peers.needed_bytes(),
             settings_version=self._context.config.version,
             settings_checksum=self._context.config.short_checksum(),
             differing_areas=self.referee.differing_areas(),
@@ -428,9 +429,10 @@ class Store:
                 "its disk is full, so it takes no samples; nothing acknowledged is deleted early. "
                 "Free some space, add stores, or lower archive.retention_s"
             )
-        elif (needed := sum(needs.values())) > capacity:
+        elif (needed := self.peers.needed_bytes()) > capacity:
+            when = " if a store is lost or an area lies" * (sum(needs.values()) <= capacity)
             problems.append(
-                f"at this rate its disk is full before samples expire: they need "
+                f"at this rate its disk is full before samples expire{when}: they need "
                 f"{needed / 1e9:.1f} GB, and it has {capacity / 1e9:.1f} GB"
             )
         elif large := _areas(half for half in needs if needs[half] > disk.share_bytes(half)):

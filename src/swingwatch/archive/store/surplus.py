@@ -43,20 +43,29 @@ class Surplus:
         return Vouched(0)
 
     async def free_a_slot(self) -> None:
-        """The newest first, as it would stay the longest."""
+        """The newest first, as it would stay the longest. If there is no room to rewrite any, it
+        has the disk keep what expiry frees next, which backlogs would take at once."""
         if not (witnesses := self._calm_peers()):
+            self._disk.awaited_bytes = 0
             return
         samples, now_s = self._samples, time.monotonic()
         looked = self._looked_at_s = {
             slot: at_s for slot, at_s in self._looked_at_s.items() if now_s - at_s < RETRY_S
         }
         last = math.floor(1000 * self._disk.clock.wall() / SLOT_MS) - SETTLED_SLOTS
+        too_large: list[int] = []
         for slot in sorted((s for s in samples.states.keys() - looked if s <= last), reverse=True):
-            looked[slot], usage = now_s, samples.states[slot].usage
+            usage = samples.states[slot].usage
             kept_bytes = sum(size for half, size in usage.items() if self._is_own(area_of(half)))
-            if kept_bytes < min((1 - WORTH_SHARE) * usage.total(), self._disk.room_bytes):
+            if kept_bytes >= (1 - WORTH_SHARE) * usage.total():
+                looked[slot] = now_s
+            elif kept_bytes < self._disk.rewriting_bytes():
+                looked[slot] = now_s
                 await self._free(slot, witnesses)
                 return
+            else:
+                too_large.append(kept_bytes)
+        self._disk.awaited_bytes = min(too_large, default=0)
 
     async def _free(self, slot: int, witnesses: list[str]) -> None:
         state = self._samples.state(slot)

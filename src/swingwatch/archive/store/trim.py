@@ -227,7 +227,7 @@ class Trimmer:
         state, done = self._samples.state(slot), Counter({self._mark(slot): 1})
         done.update({key: 0 for key in state.cursors if key.startswith(SPARED)})
         wanted: list[BatchName] = []
-        surplus = 0
+        surplus, tip = 0, state.tip
         for names in self._samples.walk(slot):
             held = list(filter(self._disk.wants, names))
             wanted += held
@@ -239,8 +239,9 @@ class Trimmer:
             await asyncio.sleep(0)
 
         def is_due() -> bool:
-            """Unless a read failed, it was removed, or its holds have changed."""
-            return self._samples.states.get(slot) is state and self._mark(slot) in done
+            """Unless a read failed, a batch came, it was removed, or its holds have changed."""
+            is_same = self._samples.states.get(slot) is state and state.tip == tip
+            return is_same and self._mark(slot) in done
 
         if surplus:
             # Those that have been unreadable for too long get a last try.

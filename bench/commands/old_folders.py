@@ -139,10 +139,12 @@ def _work_at_the_desk(old: Callable[..., str], root: Path, url: str) -> None:
     token = old("token", "add", "desk-1", "--role=operator", f"--dir={root}").strip()
     desk = partial(old, "desk", SWINGWATCH_TOKEN=token)
     alarms = json.loads(_get(f"{url}/v1/alarms"))["alarms"]
-    alarm = next(each["id"] for each in alarms if each["kind"] in ("forced", "sustained"))
+    seen = next(each for each in alarms if each["kind"] in ("forced", "sustained"))
+    alarm, takes_count = seen["id"], "--escalations" in desk("acknowledge", "--help")
+    count = [f"--escalations={seen['escalations']}"] * takes_count
     event = _listed(url, f"events?from=0&to={int(time.time())}")[0]["id"]
     for deed in (
-        ["acknowledge", alarm, "--reason=Phoned the plant"],
+        ["acknowledge", alarm, "--reason=Phoned the plant", *count],
         ["note", alarm, "Unit 4 is off", "--verdict=real", "--cause=A governor"],
         ["note", event, "A line tripped"],
         ["shelve", "--band", "3.1", "3.2", "--reason=Under repair"],

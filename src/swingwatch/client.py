@@ -13,7 +13,7 @@ from contextlib import suppress
 from datetime import datetime
 from numbers import Real
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import unquote
 
 import aiohttp
@@ -35,6 +35,7 @@ from swingwatch.study import tables
 from swingwatch.study.changes import lives_of
 
 Time = float | str | datetime  # Unix seconds, or anything that pandas reads. It is UTC unless said
+T = TypeVar("T")
 PATIENCE = aiohttp.ClientTimeout(connect=10, sock_read=900)
 PAGE_RECORDS = 500
 REMARKS = {"Swingwatch-Remarks": "{}", "Swingwatch-Unread-Streams": "these streams are unread: {}"}
@@ -65,7 +66,7 @@ class Cluster:
             held: Record | None = None
             while span["from"] is not None:
                 page = self._json("/v1/windows", **span, series=series, limit=PAGE_RECORDS)
-                for record in msgspec.convert(page["records"], list[Record], strict=False):
+                for record in _read(page["records"], list[Record]):
                     if held and held.window.end != record.window.end:
                         yield held
                     held = record
@@ -83,7 +84,7 @@ class Cluster:
         found: list[Event] = []
         while True:
             page = self._json("/v1/events", **query)
-            found += msgspec.convert(page["events"], list[Event])
+            found += _read(page["events"], list[Event])
             if not page["next_after"]:
                 break
             query["after"] = page["next_after"]
@@ -97,7 +98,7 @@ class Cluster:
         if to_s < from_s:
             raise UserError("the span ends before it starts")
         page = self._json("/v1/alarms/log", limit=KEPT_EVENTS)
-        log = msgspec.convert(page["events"], list[AlarmEvent])
+        log = _read(page["events"], list[AlarmEvent])
         if len(log) >= KEPT_EVENTS and from_s < log[0].at:
             _warn(f"the alarm log reaches back only to {moment(log[0].at)}")
         lives = (life for life in lives_of(log) if life.is_up(from_s, to_s))
@@ -118,7 +119,7 @@ class Cluster:
 
     def associations(self) -> pd.DataFrame:
         """What each mode's damping has gone with in the last 30 days."""
-        found = msgspec.convert(self._json("/v1/associations"), Associations)
+        found = _read(self._json("/v1/associations"), Associations)
         for problem in found.problems:
             _warn(problem)
         return tables.associations(found, self.areas)
@@ -158,6 +159,11 @@ class Cluster:
 def connect(url: str, token: str | None = None, ca: FileName | None = None) -> Cluster:
     """A gateway. `token` is by default SWINGWATCH_TOKEN, and `ca` is the PEM file to trust."""
     return Cluster(url, token, ca)
+
+
+def _read(said: object, kind: type[T]) -> T:
+    """JSON's keys are all text, even those that stand for areas."""
+    return msgspec.convert(said, kind, str_keys=True)
 
 
 def _seconds(given: Time | None, default: float | None = None) -> float:

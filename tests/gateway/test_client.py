@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pandas as pd
 import pytest
 from support.gateway import tone
-from support.records import mode, record, withheld
+from support.records import mode, notice, record, withheld
 
 import swingwatch
 from swingwatch import client
@@ -98,3 +98,13 @@ async def test_a_span_that_is_reversed_or_not_finite_is_refused(rig, method, spa
     cluster = await to_thread(swingwatch.connect, rig.urls[0])
     with pytest.raises(swingwatch.UserError):
         await to_thread(getattr(cluster, method), *span)
+
+
+async def test_every_table_can_be_read_once_an_area_has_had_an_alarm_of_its_own(rig):
+    await swinging(rig)
+    rig.publish(notice("sustained", 0.9, 50, areas=(2,), confirmed=False), count=10)
+    await rig.settled()
+    cluster = await to_thread(swingwatch.connect, rig.urls[0])
+    assert "unconfirmed" in (await to_thread(cluster.alarms)).kind.tolist()
+    assert len(await to_thread(cluster.events)) == 2
+    assert len(list(await to_thread(list, cluster.records(rig.end - 18, rig.end)))) == 10

@@ -206,7 +206,10 @@ def upgraded(stored: bytes) -> bytes:
     return stored.replace(b'"kind":"uncertified"', b'"kind":"sustained"')
 
 
-def most_pressing_first(alarm: Alarm) -> tuple[bool, bool, int, bool, float]:
-    """Unconfirmed alarms come after confirmed ones, since liars can invent them."""
+def most_pressing_first(alarm: Alarm) -> tuple[bool, bool, bool, int, bool, float]:
+    """Unconfirmed alarms come after confirmed ones, since liars can invent them. But a terminal's
+    emergency, which the site's own limit has made one, comes before all that is milder."""
     has_ended, is_acknowledged = alarm.ended_at is not None, alarm.acknowledged_at is not None
-    return has_ended, not alarm.confirmed, -alarm.rank, is_acknowledged, -alarm.raised_at
+    is_milder = alarm.rank < Level.EMERGENCY
+    grade = is_milder, not alarm.confirmed, -alarm.rank
+    return has_ended, *grade, is_acknowledged, -alarm.raised_at

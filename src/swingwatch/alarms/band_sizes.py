@@ -2,7 +2,8 @@
 
 A band's size is the amplitude, zero to peak, of a sine that has the band's energy. The spectrum is
 cut at its troughs, and each part counts whole in the band where its centre lies. So a tone that is
-near an edge reads true, and is not shared with the next band.
+near an edge reads true. One that is on the edge counts whole in both bands, or noise would move it
+from one to the other, and it would last in neither.
 """
 
 import math
@@ -20,6 +21,8 @@ CYCLES = 6  # of a band's lowest frequency, in the span that is measured
 SPANS_S = 4, LEAD_S + WINDOW_S
 LEAST_KNOWN = 0.8  # of the span's samples
 PADDING = 4
+EDGE_CYCLES = 0.1  # in the span. Noise moves a tone's frequency by less than this
+INSIDE = 1e-6  # so that the wire's rounding leaves a tone in its band
 TONES = 4  # the largest of a band, which are told apart so that one can be shelved
 LARGEST = 1e6
 REVISED_WITHIN_S = 90  # a window that is older than this follows a correction of the clock
@@ -78,8 +81,9 @@ def measure(limit: Limit, end: int, values: Floats, rate: int) -> BandSize | Non
     troughs = np.flatnonzero(np.r_[True, (power[1:-1] < power[:-2]) & (power[1:-1] <= power[2:])])
     squares = np.add.reduceat(power, troughs)
     hz = np.add.reduceat(power * np.fft.rfftfreq(count, 1 / rate), troughs) / (squares + 1e-300)
-    inside = (limit.from_hz <= hz) & (hz < limit.to_hz)
-    hz, squares = hz[inside], squares[inside]
+    within = hz.clip(limit.from_hz * (1 + INSIDE), limit.to_hz * (1 - INSIDE))
+    inside = abs(hz - within) <= EDGE_CYCLES * rate / len(values)
+    hz, squares = within[inside], squares[inside]
     tones = [(float(hz[at]), math.sqrt(squares[at])) for at in np.argsort(-squares)[:TONES]]
     return BandSize(end, math.sqrt(squares.sum()), rate / 2, tones)
 

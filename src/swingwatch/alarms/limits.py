@@ -26,6 +26,7 @@ from swingwatch.alarms.rules import (
 )
 from swingwatch.arrays import STEP_S
 from swingwatch.config.desk import Limit
+from swingwatch.events.sightings import DISPUTED_FACTOR
 from swingwatch.events.size import Size
 from swingwatch.events.words import Names, area_names
 
@@ -71,11 +72,15 @@ class Band:
         """A step in the power shows in every band, but only for as long as the span."""
         return self.over(span_s(self.limit))
 
-    def level(self, size: BandSize, shelves: Shelves = (), factor: float = 1) -> Level:
-        alert, emergency = self.limit.alert, self.limit.emergency
-        if emergency and factor * size.size >= emergency:
-            return Level.EMERGENCY
-        return Level.ALERT if alert and factor * size.without(shelves).size >= alert else Level.NONE
+    def level(self, size: BandSize, shelves: Shelves = (), held: Level = Level.NONE) -> Level:
+        """A level that an alarm has `held` stays until the size is well under its limit."""
+        for level, bound, own in (
+            (Level.EMERGENCY, self.limit.emergency, size),
+            (Level.ALERT, self.limit.alert, size.without(shelves)),
+        ):
+            if bound and (MARGIN if level <= held else 1) * own.size >= bound:
+                return level
+        return Level.NONE
 
 
 class _Excess(NamedTuple):
@@ -103,8 +108,11 @@ class Terminal:
         shelves = self.shelves(book, now_s)
         lasted = [(b, min((b.level(s, shelves) for s in b.lasting()), default=0)) for b in bands]
         worst = _worst([(band, Level(level)) for band, level in lasted if level], shelves)
-        if worst and (alarm is None or worst.level > alarm.rank):
-            call = Call(alarm, self._said(worst, names), worst.level)
+        if worst and (
+            not alarm or worst.level > alarm.rank or _has_outgrown(alarm, worst, shelves)
+        ):
+            level = max(worst.level, alarm.rank) if alarm else worst.level
+            call = Call(alarm, self._said(worst, names), level, is_urgent=True)
             return change_for(call, now, book.taken_ids())
         return self._lowered(alarm, bands, shelves, now, names) if alarm else None
 
@@ -136,7 +144,7 @@ class Terminal:
 
         def held(shelves: Shelves) -> _Excess | None:
             sizes = {b: b.over(HOLD_S) or list(b.sizes) for b in bands}
-            levels = [(b, max(b.level(s, shelves, MARGIN) for s in sizes[b])) for b in bands]
+            levels = [(b, max(b.level(s, shelves, alarm.rank) for s in sizes[b])) for b in bands]
             return _worst([(band, level) for band, level in levels if level], shelves)
 
         if (worst := held(shelves)) is None:
@@ -194,6 +202,15 @@ def _worst(levels: list[tuple[Band, Level]], shelves: Shelves) -> _Excess | None
         bound = limit.emergency if is_emergency else limit.alert
         found.append(_Excess(level, size.size / (bound or 1), band, size))
     return max(found, key=lambda each: each[:2], default=None)
+
+
+def _has_outgrown(alarm: Alarm, worst: _Excess, shelves: Shelves) -> bool:
+    """Whether it has lasted at four times the size that was acknowledged, as for other alarms."""
+    seen = alarm.acknowledged_size.fields()[FIELDS[worst.band.limit.unit]]
+    if alarm.acknowledged_at is None or not seen:
+        return False
+    unshelved = () if worst.level == Level.EMERGENCY else shelves
+    return all(s.without(unshelved).size >= DISPUTED_FACTOR * seen for s in worst.band.lasting())
 
 
 def _is_about(alarm: Alarm, limit: Limit) -> bool:

@@ -61,12 +61,14 @@ class Shift(Struct, kw_only=True):
 def shift_of(
     span: tuple[float, float],
     changes: Sequence[AlarmEvent],
+    acknowledged_late: Sequence[AlarmEvent],
     actions: Sequence[Action],
     event_ids: Mapping[str, str],
     settings: GatewaySettings,
     names: Names,
 ) -> Shift:
     """`changes` are all those of the alarms that were up in the span, and `actions` all in the log.
+    `acknowledged_late` are of alarms that had ended before it, as at a handover.
     `event_ids` has the present id of each event that has had another."""
     (start, end), shelves, lives = span, Book(), dict[str, list[AlarmEvent]]()
     for change in changes:
@@ -83,7 +85,7 @@ def shift_of(
         events = {event_ids.get(own, own) for each in life if (own := each.alarm.event)}
         own_notes = [note for subject in (alarm_id, *events) for note in notes.get(subject, ())]
         accounts.append(_account(life, own_notes, settings, names))
-    deeds = deeds_of(changes, actions, names)
+    deeds = deeds_of([*changes, *acknowledged_late], actions, names)
     counts = Counter[str](each.verdict or "none" for each in accounts)
     judged = counts["real"] + counts["false"]
     return Shift(

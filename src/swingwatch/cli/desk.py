@@ -27,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = task("acknowledge", help="acknowledge an alarm").add_argument
     add("id", help="from `desk alarms`")
     add("--reason")
+    add("--escalations", type=int, default=0, metavar="N", help="that `desk alarms` showed")
     add = task("note", help="add a note or a verdict to an alarm or an event").add_argument
     add("id", help="of the alarm or the event")
     add("text", nargs="?")
@@ -58,7 +59,8 @@ def _alarms(ask: Ask, _: argparse.Namespace) -> Iterator[str]:
     for alarm in said["alarms"]:
         state = "ended" if alarm["ended_at"] else alarm["level"].upper()
         seen = f"acknowledged by {by}" if (by := alarm["acknowledged_by"]) else "unacknowledged"
-        yield f"{alarm['id']} {state}, {seen}"
+        count = f" (--escalations {alarm['escalations']})" if alarm["escalations"] else ""
+        yield f"{alarm['id']} {state}, {seen}{count}"
         yield f"  {alarm['text']}"
         yield from (f"  {line}" for line in _guide_lines(said["guides"].get(alarm["id"], [])))
     if not said["alarms"]:
@@ -66,7 +68,8 @@ def _alarms(ask: Ask, _: argparse.Namespace) -> Iterator[str]:
 
 
 def _acknowledge(ask: Ask, options: argparse.Namespace) -> Iterator[str]:
-    alarm = ask("POST", f"alarms/{quote(options.id, '')}/acknowledge", reason=options.reason)
+    path = f"alarms/{quote(options.id, '')}/acknowledge"
+    alarm = ask("POST", path, reason=options.reason, escalations=options.escalations)
     yield f"Acknowledged by {alarm['acknowledged_by']}: {alarm['text']}"
 
 

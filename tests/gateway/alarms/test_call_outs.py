@@ -5,22 +5,28 @@ import email
 import email.policy
 import shutil
 import subprocess
+import time
 from collections import defaultdict
 from types import SimpleNamespace
 
+import apprise
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 from aiosmtpd.smtp import SMTP
-from support.alarms import book, post
+from support.alarms import Shift, book, post
 from support.gateway import is_listening, until
 from support.records import mode, notice
 
+from swingwatch.alarms.alarm import alarm_event
 from swingwatch.config import NamedMode
 from swingwatch.config.desk import CallOut, Guide
 from swingwatch.gateway.alarms import call_outs, silence, webhook
+from swingwatch.gateway.alarms.messengers import Messenger
+from swingwatch.gateway.alarms.receivers import Post
 from swingwatch.gateway.tokens import add_token
 from swingwatch.net.addresses import free_port
+from swingwatch.protocol.timing import latest_end
 
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
 POOR, BAD, GOOD = (mode(damping=pct) for pct in (4.0, 1.0, 9.0))
@@ -189,29 +195,90 @@ async def test_mail_has_the_alarm_its_guide_and_its_end_all_as_text(rig, hooks):
     assert "&lt;script" in page and "<script" not in page
 
 
-@pytest.mark.slow
-@pytest.mark.skipif(not ALERTMANAGER, reason="needs prometheus-alertmanager on PATH")
-async def test_a_real_alertmanager_has_one_alert_at_the_alarms_level_until_it_ends(rig, hooks):
+@pytest.fixture
+async def firing(rig, hooks):
+    """Gives the levels of the grid's alerts that a real Alertmanager fires."""
+    if not ALERTMANAGER:
+        pytest.skip("needs prometheus-alertmanager on PATH")
     address, settings = f"127.0.0.1:{(port := free_port())}", rig.root / "alertmanager.yml"
     settings.write_text("route: {receiver: nobody}\nreceivers: [{name: nobody}]\n")
     options = f"--config.file={settings}", f"--storage.path={rig.root}", "--cluster.listen-address="
     command = [ALERTMANAGER, f"--web.listen-address={address}", *options]
-    hooks.add("pager", format="alertmanager", url=f"http://{address}")
+    hooks.add("the pager", format="alertmanager", url=f"http://{address}", about="grid")
+
+    async def firing(field="severity"):
+        async with rig.session.get(f"http://{address}/api/v2/alerts") as response:
+            return [(each | each["labels"])[field] for each in await response.json()]
+
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
         try:
             await until(lambda: is_listening(port))
-            rig.end -= 110  # since it goes by the real time
+            rig.end = latest_end(time.time()) - 110  # since it goes by the real time
             rig.now_s = rig.end
-            await rig.start(0)
-            rig.publish(count=25)
-            for swing, count, firing in (
-                (POOR, 5, ["alert"]),
-                (BAD, 5, ["emergency"]),
-                (GOOD, 20, []),
-            ):
-                rig.publish(swing, count=count)
-                await delivered(rig)
-                async with rig.session.get(f"http://{address}/api/v2/alerts") as response:
-                    assert [each["labels"]["severity"] for each in await response.json()] == firing
+            yield firing
         finally:
             process.terminate()
+
+
+@pytest.mark.slow
+async def test_a_real_alertmanager_has_one_alert_at_the_alarms_level_until_it_ends(rig, firing):
+    await rig.start(0)
+    rig.publish(count=25)
+    for swing, count, levels in (POOR, 5, ["alert"]), (BAD, 5, ["emergency"]), (GOOD, 20, []):
+        rig.publish(swing, count=count)
+        await delivered(rig)
+        assert await firing() == levels
+
+
+@pytest.mark.slow
+async def test_a_gateway_that_is_cut_off_prolongs_an_alert_but_never_revives_it(
+    rig, hooks, firing, monkeypatch
+):
+    async def repeat():
+        pager = rig.gateways[1].alarms.call_outs.webhooks["the pager"]
+        pager._repeat_due_s, taken = dict.fromkeys(pager._repeat_due_s, 0), pager._taken
+        await until(lambda: pager._taken > taken)
+
+    monkeypatch.setattr(webhook, "VALID_FOR_S", 300)  # however slowly this runs
+    await rig.start(0, 1)
+    rig.publish(count=25)
+    rig.publish(BAD, count=5)
+    await delivered(rig)
+    rig.links[1].cut, (until_at,) = True, await firing("endsAt")
+    rig.now_s += 2
+    await repeat()
+    assert (await firing("endsAt"))[0] > until_at
+    rig.publish(GOOD, count=20)
+    await rig.settled()
+    await until(lambda: not book(rig).active() and not book(rig).owed)
+    await repeat()
+    assert await firing() == []
+
+
+async def test_a_secret_that_comes_late_is_read_while_the_gateway_runs(rig, hooks):
+    hooks.add("late", url=None, url_file="address")
+    await rig.start(0)
+    rig.publish(BAD, count=5)
+    await until(lambda: hooks.got("all"))
+    (rig.root / "address").write_text(rig.config.gateway.webhook_url.replace("/all", "/late"))
+    await until(lambda: hooks.got("late"))
+
+
+async def test_each_message_has_a_new_service_that_splits_a_long_text(monkeypatch):
+    """One that is kept waits for an hour when the local time goes back."""
+    sent = []
+
+    def send(service, body, **_):
+        sent.append((service, body))
+        return True
+
+    service = type(apprise.Apprise(url := "json://127.0.0.1:9")[0])
+    monkeypatch.setattr(service, "send", send)
+    monkeypatch.setattr(service, "body_maxlen", 1000)
+    messenger, shift = Messenger(url, "chat", lambda _: "Cut the tie. " * 100), Shift()
+    shift.windows(5, BAD)
+    (alarm,) = shift.book.active()
+    for _ in range(2):
+        await messenger.send(None, Post([alarm_event("raised", shift.end, alarm)], 0), 0)
+    assert len({id(service) for service, _ in sent}) == 2
+    assert max(len(body) for _, body in sent) <= 1000 and alarm.id in sent[-1][1]

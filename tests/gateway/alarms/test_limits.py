@@ -5,11 +5,13 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.alarms import Shift, book, happenings, post
 from support.gateway import until
 from support.records import notice
 
 from swingwatch.alarms import band_sizes
+from swingwatch.alarms.alarm import alarm_event, most_pressing_first
 from swingwatch.alarms.band_sizes import (
     BandMeter,
     BandSize,
@@ -23,6 +25,7 @@ from swingwatch.alarms.book import Book, ShelvedTone, Shelving
 from swingwatch.arrays import Readings
 from swingwatch.config.desk import Limit
 from swingwatch.gateway.alarms import terminals
+from swingwatch.gateway.alarms.grid import grid_of
 from swingwatch.gateway.history.band_trends import SPAN_S
 from swingwatch.gateway.tokens import add_token
 from swingwatch.protocol.status import AreaStatus
@@ -279,3 +282,45 @@ async def test_a_trend_outlasts_a_restart_and_reaches_a_gateway_that_never_heard
         await gateway.band_trends.exchange(farm.stores, farm.end + 2 * SPAN_S)
     assert await totals(0) == await totals(1) == (38, 10, 15)
     assert b",Farm,1,15,MW," in (await farm.get("/v1/limits/trend.csv?area=1&terminal=Farm")).body
+
+
+def test_an_acknowledged_emergency_that_grows_fourfold_must_be_acknowledged_again():
+    desk = Desk(FARM)
+    desk.run(20, Farm=tone(8, 25))
+    (alarm,) = desk.book.active()
+    seen = replace(alarm, acknowledged_at=desk.now, acknowledged_by="day")
+    desk.book.apply(alarm_event("acknowledged", desk.now, seen))
+    assert "escalated Farm emergency" not in desk.run(40, Farm=tone(8, 90))
+    assert desk.run(60, Farm=tone(8, 150)).count("escalated Farm emergency") == 1
+    assert desk.book.active()[0].acknowledged_at is None
+
+
+def test_a_tone_on_the_edge_between_two_bands_trips_a_limit():
+    edges = (0.1, 0.2), (0.2, 1)
+    desk = Desk(
+        *(Limit(area=3, terminal="Load", from_hz=a, to_hz=b, emergency=30) for a, b in edges)
+    )
+    rng = np.random.default_rng(0)
+    told = desk.run(120, Load=lambda t: tone(0.2, 150)(t) + rng.normal(0, 3, len(t)))
+    assert told[:1] == ["raised Load emergency"]
+
+
+def test_a_shelved_tone_just_under_the_emergency_limit_loses_its_alert():
+    desk = Desk(FARM)
+    assert desk.run(20, Farm=tone(8, 17)) == ["raised Farm alert"]
+    place = {"area": 1, "terminal": "Farm", "from_hz": 7.9, "to_hz": 8.1}
+    desk.book.apply(ShelvedTone(**place, at=desk.now, until=desk.now + 3600, by="day"))
+    assert desk.run(40, Farm=tone(8, 17)) == ["shelved Farm alert"]
+
+
+def test_a_terminals_emergency_is_the_grids_state_beside_a_confirmed_alert():
+    desk, shift = Desk(FARM), Shift()
+    desk.run(20, Farm=tone(8, 25))
+    shift.windows(10, notice("sustained", 0.7, 8))
+    alarms = sorted([*shift.book.active(), *desk.book.active()], key=most_pressing_first)
+    assert [(each.confirmed, each.level) for each in alarms] == [
+        (False, "emergency"),
+        (True, "alert"),
+    ]
+    for evidence in shift.judge.evidence, None:
+        assert grid_of(alarms, evidence, shift.book.tracks, [], {}, desk.now).state == "emergency"

@@ -12,6 +12,7 @@ from support.records import notice, record
 
 from drill.receiver import Receiver
 from swingwatch.alarms.book import ShelvedBand
+from swingwatch.config.desk import CallOut
 from swingwatch.gateway.alarms import peers, service, silence, webhook
 from swingwatch.gateway.history import alarm_copy
 from swingwatch.ledger.chain import Unavailable
@@ -472,3 +473,36 @@ async def test_a_gateway_that_has_kept_its_disk_ends_the_alarms_of_a_lost_log(
     rig.publish(count=60)
     await rig.start(0)
     await until(lambda: story(told()) == [("raised", True), ("lapsed", True)])
+
+
+async def test_a_gateway_that_starts_without_a_quorum_repeats_the_alarm_that_is_up(
+    rig,
+    told,
+    receiver,  # noqa: F811
+    monkeypatch,
+):
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    (rise,) = await until(told)
+    await until(lambda: not book(rig).owed)
+    await restart_without_a_quorum(rig, monkeypatch)
+    receiver.taken.clear()
+    await until(lambda: rise["id"] in [each["id"] for each in receiver.taken])
+
+
+async def test_a_later_route_is_not_called_for_what_the_log_has_since_ended(rig, told):
+    duty = CallOut(name="duty", url=rig.config.gateway.webhook_url, about="grid", after_minutes=5)
+    rig.config.gateway.routes.append(duty)
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    (rise,) = await until(told)
+    rig.publish(count=10, decided_at=rig.now_s)
+    rig.publish(SWING, count=18, decided_at=rig.now_s)
+    await heal(rig, told)
+    assert [each.id for each in book(rig).active() if each.frequency_hz] == [rise["alarm"]["id"]]
+    rig.publish(count=30)
+    await rig.settled()
+    assert not [each for each in book(rig).active() if each.frequency_hz]
+    rig.publish(count=200)
+    await rig.settled()
+    assert rig.gateways[0].alarms.call_outs._unlogged_for(duty) == []

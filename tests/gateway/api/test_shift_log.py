@@ -16,6 +16,8 @@ from swingwatch.alarms.guides import guides_for
 from swingwatch.cli.main import dispatch
 from swingwatch.config import GatewaySettings, NamedMode
 from swingwatch.config.desk import Guide
+from swingwatch.errors import UserError
+from swingwatch.gateway.api import neighbours
 from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Source
 
@@ -238,3 +240,56 @@ async def test_gc10_a_wrong_area_or_span_gets_a_plain_message(rig):
         ("/v1/shift?from=9&to=5", "the span must not end before it starts"),
     ]:
         assert (await rig.get(path)).json["error"] == error
+
+
+async def test_a_verdict_is_no_repeat_once_another_has_overruled_it(desk):
+    event = book(desk).alarms[desk.alarm].event
+    own, of_event = "/v1/alarms/{}/note", f"/v1/events/{event}/note"
+    for path, verdict in (own, "real"), (of_event, "false"), (own, "real"), (own, "real"):
+        desk.now_s += 1
+        assert (await desk.post(path, verdict=verdict))[0] == 200
+    said = (await desk.get("/v1/shift")).json
+    assert (said["alarms"][0]["verdict"], len(said["deeds"])) == ("real", 3)
+
+
+async def test_a_shift_lists_its_acknowledgement_of_an_alarm_that_had_ended_before_it(desk):
+    desk.publish(mode(damping=9.0), count=30)
+    await until(lambda: book(desk).alarms[desk.alarm].ended_at)
+    desk.now_s = start = round(desk.now_s + 2)
+    await desk.post("/v1/alarms/{}/acknowledge", reason="At the handover")
+    desk.now_s += 10
+    for span, texts in ((start, start + 9), ["At the handover"]), ((start + 1, start + 9), []):
+        said = (await desk.get("/v1/shift?from={}&to={}".format(*span))).json
+        assert (said["alarms"], [each["text"] for each in said["deeds"]]) == ([], texts)
+
+
+async def test_the_command_acknowledges_only_the_escalations_that_were_seen(
+    desk, monkeypatch, capsys
+):
+    def command(*words):
+        return asyncio.to_thread(dispatch, ["desk", *words, "--url", desk.urls[0]])
+
+    monkeypatch.setenv("SWINGWATCH_TOKEN", desk.token)
+    desk.publish(mode(damping=1.0), count=5)
+    await until(lambda: book(desk).alarms[desk.alarm].escalations)
+    with pytest.raises(UserError, match="escalated since you saw it"):
+        await command("acknowledge", desk.alarm)
+    await command("alarms")
+    assert "unacknowledged (--escalations 1)" in capsys.readouterr().out
+    await command("acknowledge", desk.alarm, "--escalations", "1")
+    assert book(desk).alarms[desk.alarm].acknowledged_by == "day desk"
+
+
+async def test_a_neighbour_gets_a_swings_size_in_every_quantity(desk):
+    async def shared(path, query=""):
+        whole = (await desk.get(f"/v1/{path}{query}")).json
+        return neighbours._kept(whole, neighbours.SHARED[f"/v1/{path}"])
+
+    for path, key, fields in (
+        ("alarms", "alarms", {"amplitude_mvar"}),
+        ("events", "events", {"peak_mvar"}),
+        ("swings", "swings", {"amplitude_mvar", "source_age_s"}),
+    ):
+        (first, *_) = (await shared(path))[key]
+        assert fields <= first.keys() and not first.get("text")
+    assert "late" in await shared("windows", f"?from=0&to={desk.end}")

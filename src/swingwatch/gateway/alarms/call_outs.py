@@ -80,13 +80,27 @@ class CallOuts:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for webhook in self.webhooks.values():
+            for name, webhook in self.webhooks.items():
                 tasks.create_task(webhook.run())
+                tasks.create_task(self._keep_reading_secrets(name))
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 with suppress(Unavailable):
                     if self._next_change(self._log.book):
                         await self._log.commit(self._next_change)
+
+    async def _keep_reading_secrets(self, name: str) -> None:
+        """While the route fails, since a file may have come late, or may have a new token."""
+        webhook, route, known = self.webhooks[name], self._routes.get(name), None
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            settings, read = self._settings, partial(_secret_in, self._context.bundle)
+            files = (route.url_file, route.token_file) if route else (settings.webhook_token_file,)
+            if webhook.trouble and any(files):
+                with suppress(UserError):
+                    if (secrets := [await asyncio.to_thread(read, f) for f in files]) != known:
+                        known, url = secrets, settings.webhook_url or ""
+                        webhook.receiver = self._receiver(route) if route else Hook(url, secrets[0])
 
     def problems(self) -> list[str]:
         failing = (name for name, webhook in self.webhooks.items() if webhook.trouble)
@@ -164,19 +178,27 @@ class CallOuts:
         return sorted({*(route.name for route in own if self._takes_up(route, event)), *has_had})
 
     def _has(self, name: str, alarm_id: str) -> bool:
-        return name in self._log.book.called.get(alarm_id, ()) or alarm_id in self._unlogged[name]
+        called = self._sources.known().book.called
+        return name in called.get(alarm_id, ()) or alarm_id in self._unlogged[name]
 
     def _unlogged_for(self, route: CallOut) -> list[AlarmEvent]:
         """Nothing can be acknowledged without the ledger, so the time alone calls a later route."""
         events, taken = self._sources.unlogged(), self._unlogged[route.name]
         due_s = self._sources.now_s() - 60 * route.after_minutes
         newest = {each.alarm.id: each.alarm for each in events}
+        waiting = self._up_in_memory() if events and route.after_minutes else ()
         for alarm in (each.alarm for each in events):
-            is_due = alarm.raised_at <= due_s and newest[alarm.id].ended_at is None
+            is_due = alarm.raised_at <= due_s and alarm.id in waiting
             if (is_due or not route.after_minutes) and is_for(route, alarm, self._settings):
                 taken.add(alarm.id)
         taken.intersection_update([*newest, *self._log.book.alarms] if taken else ())
         return [each for each in events if self._has(route.name, each.alarm.id)]
+
+    def _up_in_memory(self) -> set[str]:
+        """Once the log has an alarm as it stands, only the log makes a route due."""
+        up = (each for each in self._sources.listed() if each.ended_at is None)
+        logged = self._sources.known().book.alarms
+        return {each.id for each in up if not each.recorded or each.id not in logged}
 
     def _next_change(self, book: Book) -> AlarmEvent | Delivered | None:
         now = round(self._sources.now_s())

@@ -27,7 +27,8 @@ async def shift_between(gateway: "Gateway", from_s: float, to_s: float) -> Shift
     since_s = min((each.alarm.raised_at for each in changes), default=to_s)
     noted = (each for each in actions if isinstance(each, Note))
     ids = await _present_ids(gateway, noted, since_s, to_s)
-    given = (from_s, to_s), changes, actions, ids, gateway.settings, gateway.names
+    late = await gateway.alarm_copy.acknowledged_late(from_s, to_s)
+    given = (from_s, to_s), changes, late, actions, ids, gateway.settings, gateway.names
     shift = await asyncio.to_thread(shift_of, *given)
     if from_s < alarm_log.known_from_s:
         shift.known_from = alarm_log.known_from_s

@@ -104,7 +104,7 @@ def grid_of(
         if each.confirmed and (mode_id := tracks.nearest(kind, hz := each.frequency_hz or 0)):
             each.mode_id, each.name = mode_id, name_of(mode_id, kind, hz, modes)
     first = entries[0] if entries else None
-    if first and first.level and (first.confirmed or not troubles):
+    if first and first.level and (first.confirmed or first.level == "emergency" or not troubles):
         headline = _headline(first, names) + f". {BLIND} now" * (newest is None)
         return Grid(first.level, headline, entries, newest is not None)
     if troubles:

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Any
 
 import aiohttp
 import apprise
@@ -25,9 +26,9 @@ class Messenger:
     takes_repeats = False
 
     def __init__(self, url: str, route: str, advice: Callable[[Alarm], str]) -> None:
-        self._services, self._advice = apprise.Apprise(), advice
+        self._url, self._advice = url, advice
         # With two, the one that works would get the message again at each try of the other.
-        if not self._services.add(url) or len(self._services) != 1:
+        if not (services := apprise.Apprise()).add(url) or len(services) != 1:
             raise UserError(f"the route {route} needs one URL that apprise knows")
         self._thread = ThreadPoolExecutor(1, "call-out")  # one that hangs holds up only this route
 
@@ -39,7 +40,7 @@ class Messenger:
         parts += [self._advice(alarm)] * (alarm.ended_at is None)
         kind = KINDS.get(alarm.level, apprise.NotifyType.INFO)
         notify = partial(
-            self._services.notify,
+            self._notify,
             title=printable(f"{alarm.level.upper()} {newest.event}: {_subject(alarm)}"),
             body="\n\n".join([*parts, f"swingwatch alarm {alarm.id}"]),
             notify_type=kind if alarm.ended_at is None else apprise.NotifyType.SUCCESS,
@@ -51,6 +52,13 @@ class Messenger:
         except TimeoutError:
             return Outcome(None, "no answer in time")
         return Outcome(200, "") if is_sent else Outcome(None, "the service did not take it")
+
+    def _notify(self, **message: Any) -> bool:
+        """A service that is kept paces itself by the local time, and so stops if that goes back."""
+        services = apprise.Apprise(self._url)
+        if services[0].overflow_mode == apprise.OverflowMode.UPSTREAM:  # too long a text is refused
+            services[0].overflow_mode = apprise.OverflowMode.SPLIT
+        return bool(services.notify(**message))
 
 
 def _subject(alarm: Alarm) -> str:

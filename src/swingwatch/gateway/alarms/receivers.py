@@ -1,6 +1,7 @@
 """How a post reaches each kind of receiver."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import NamedTuple, Protocol
 
@@ -15,6 +16,7 @@ ALERTS_PATH = "/api/v2/alerts"
 class Post(NamedTuple):
     changes: list[AlarmEvent]  # the newest last
     carried: int
+    is_sure: bool = True  # false for a repeat of an alarm that may have ended unknown to the sender
 
     @property
     def id(self) -> str:
@@ -50,7 +52,7 @@ class Hook:
     takes_repeats = True
 
     def __init__(self, url: str, token: str | None) -> None:
-        self.url, self.token = url, token
+        self.url, self._credentials = url, {"Authorization": f"Bearer {token}"} if token else {}
 
     def body_of(self, post: Post, valid_until: int) -> object:
         *earlier, newest = post.changes
@@ -63,7 +65,7 @@ class Hook:
             async with session.post(
                 self.url,
                 data=msgspec.json.encode(self.body_of(post, valid_until)),
-                headers=headers | ({"Authorization": f"Bearer {self.token}"} if self.token else {}),
+                headers=headers | self._credentials,
                 allow_redirects=False,
             ) as response:
                 return Outcome(response.status, f"HTTP {response.status}")
@@ -87,6 +89,23 @@ class Alertmanager(Hook):
         super().__init__(url.rstrip("/").removesuffix(ALERTS_PATH) + ALERTS_PATH, token)
         self._route, self._advice, self._before = route, advice, before
 
+    async def send(self, session: aiohttp.ClientSession, post: Post, valid_until: int) -> Outcome:
+        """Any post fires its alert, even one that another gateway has resolved. So a repeat that
+        is not sure only prolongs an alert that still fires."""
+        if not post.is_sure and await self._has_resolved(session, post.changes[-1].alarm):
+            return Outcome(200, "")
+        return await super().send(session, post, valid_until)
+
+    async def _has_resolved(self, session: aiohttp.ClientSession, alarm: Alarm) -> bool:
+        """False if it does not say, since a lost page is worse than a second one."""
+        query = [("filter", f'{name}="{value}"') for name, value in self._labels(alarm).items()]
+        with suppress(aiohttp.ClientError, OSError, ValueError):
+            async with session.get(
+                self.url, params=query, headers=self._credentials, allow_redirects=False
+            ) as response:
+                return response.status == 200 and await response.json() == []
+        return False
+
     def body_of(self, post: Post, valid_until: int) -> object:
         newest = post.changes[-1]
         alerts = {}
@@ -98,9 +117,11 @@ class Alertmanager(Hook):
             alerts[alarm.level, alarm.escalations] = self._alert(alarm, until_s)
         return list(alerts.values())
 
-    def _alert(self, alarm: Alarm, until_s: float) -> dict[str, object]:
+    def _labels(self, alarm: Alarm) -> dict[str, str]:
         labels = {"alertname": "Swingwatch", "alarm": alarm.id, "route": self._route}
-        labels |= {"severity": alarm.level, "escalations": str(alarm.escalations)}
+        return labels | {"severity": alarm.level, "escalations": str(alarm.escalations)}
+
+    def _alert(self, alarm: Alarm, until_s: float) -> dict[str, object]:
         annotations = {
             "summary": alarm.title,
             "description": alarm.text,
@@ -110,7 +131,7 @@ class Alertmanager(Hook):
             "acknowledged_reason": alarm.acknowledged_reason,
         }
         return {
-            "labels": labels,
+            "labels": self._labels(alarm),
             "annotations": {name: text for name, text in annotations.items() if text},
             "startsAt": _instant(min(alarm.raised_at, until_s)),
             "endsAt": _instant(until_s),

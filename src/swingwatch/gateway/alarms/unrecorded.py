@@ -35,6 +35,7 @@ class Unrecorded:
         self.judged: UnattendedAlarms | None = None  # the copy of the judge, during an outage
         self.alarms: dict[str, Alarm] = {}  # those that it has changed, with their newest figures
         self.events = deque[AlarmEvent](maxlen=MOST_EVENTS)  # for the webhook
+        self.seen_at: dict[str, int] = {}  # by alarm, the last of those windows that had its swing
         self.end = 0  # of the last window that it has heard
         self._waiting = deque[Record](maxlen=MOST_WAITING_WINDOWS)  # until the outage has lasted
 
@@ -101,7 +102,9 @@ class Unrecorded:
         try:
             for event in judged.add(window):
                 self._tell(event)
-            for key, said in judge.statements(judged.book).items():
+            statements = judge.statements(judged.book)
+            self.seen_at = {key: said.seen_at or 0 for key, said in statements.items()}
+            for key, said in statements.items():
                 if key in self.alarms:
                     self.alarms[key] = _marked(judged.book.alarms[key].saying(said))
         except Exception:  # the alarm for having no records is up in any case

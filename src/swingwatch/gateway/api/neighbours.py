@@ -12,7 +12,8 @@ from aiohttp import web
 from swingwatch.gateway.api.routes import Problem
 
 BLANK = object()  # a text that every client expects, and that may name a terminal
-Shape = dict[str, Any]  # for each field: None for plain values, BLANK, or the shape of its objects
+NUMBERS = object()  # a table of them, with any keys
+Shape = dict[str, Any]  # for each field: None if it is plain, BLANK, NUMBERS, or its objects' shape
 
 
 def _fields(plain: str, **others: object) -> Shape:
@@ -22,7 +23,7 @@ def _fields(plain: str, **others: object) -> Shape:
 WINDOW = _fields("start end")
 SWING = _fields(
     "kind series frequency_hz image_hz harmonics_hz damping_pct damping_range_pct describes_until"
-    " amplitude_mhz amplitude_mw amplitude_voltage_pct confirmed areas source_areas",
+    " amplitude_mhz amplitude_mw amplitude_mvar amplitude_voltage_pct confirmed areas source_areas",
     source=_fields("area margin corroborated", terminal=BLANK),
 )
 MODE = SWING | _fields(
@@ -43,13 +44,15 @@ RECORD = _fields(
     watched=_fields("from_hz up_to_hz least_mhz least_mw least_voltage_pct except_areas"),
 )
 EVENT = SWING | _fields(
-    "id start end cut_short withdrawn peak_at peak_mhz peak_mw peak_voltage_pct confirmed_mhz"
-    " offset_mhz"
+    "id start end cut_short withdrawn peak_at peak_mhz peak_mw peak_mvar peak_voltage_pct"
+    " confirmed_mhz offset_mhz"
 )
 ALARM = SWING | _fields(
     "id level title event recorded seen_at earlier_ends raised_at changed_at ended_at", text=BLANK
 )
-LIVE = SWING | _fields("id event alarm level title name recorded start end figures_age_s")
+LIVE = SWING | _fields(
+    "id event alarm level title name recorded start end figures_age_s source_age_s"
+)
 # Any of them may also give an error, or say that a window is overdue.
 ANY = _fields("error series status reason recorded", window=WINDOW)
 SHARED: dict[str, Shape] = {
@@ -59,7 +62,7 @@ SHARED: dict[str, Shape] = {
     "/v1/events": _fields("next_after lacking", events=EVENT),
     "/v1/modes": _fields("", modes=_fields("id name kind", now=MODE, window=MODE, ambient=MODE)),
     "/v1/swings": _fields("state current", swings=LIVE),
-    "/v1/windows": _fields("next_from", records=RECORD, listed_later=EARLIER),
+    "/v1/windows": _fields("next_from", records=RECORD, listed_later=EARLIER, late=NUMBERS),
     "/v1/windows/latest": RECORD,
 }
 
@@ -82,6 +85,8 @@ def reduced(response: web.StreamResponse, shape: Shape) -> web.Response:
 def _kept(value: object, shape: Any) -> object:
     if shape is BLANK:
         return ""
+    if shape is NUMBERS:
+        return value
     if isinstance(value, list):
         return [_kept(each, shape) if isinstance(each, dict | list) else each for each in value]
     if isinstance(value, dict):

@@ -89,6 +89,10 @@ class AlarmCopy:
             raise DiskTrouble(JUST_SET_ASIDE)
         return during
 
+    async def acknowledged_late(self, from_s: float, to_s: float) -> list[AlarmEvent]:
+        """Those in that span whose alarms had ended before it, as far as the log is copied."""
+        return await self._database.run(_acknowledged_late, from_s, to_s)
+
     async def life_of(self, alarm_id: str, alarm_log: AlarmLog) -> list[AlarmEvent]:
         """Lists every change of that alarm."""
         recent = [each for each in alarm_log.history if each.alarm.id == alarm_id]
@@ -172,5 +176,17 @@ def _up_between(
         SELECT id, alarm, raised_at, ended_at, body, crc FROM near
         WHERE alarm NOT IN (SELECT alarm FROM near WHERE ended_at < ?1) ORDER BY place""",
         (from_s, to_s, up_since_s),
+    )
+    return list(bodies(rows, _decoded))
+
+
+def _acknowledged_late(connection: Connection, from_s: float, to_s: float) -> list[AlarmEvent]:
+    """A change's id is its alarm's, then what happened, and then that time in whole seconds."""
+    rows = connection.execute(
+        """SELECT id, alarm, raised_at, ended_at, body, crc FROM alarm_events
+        WHERE ended_at < ?1 AND instr(id, alarm || '.acknowledged.') = 1
+        AND CAST(substr(id, length(alarm || '.acknowledged.') + 1) AS INTEGER)
+            BETWEEN ?1 - 1 AND ?2 + 1 ORDER BY rowid""",
+        (from_s, to_s),
     )
     return list(bodies(rows, _decoded))

@@ -11,12 +11,14 @@ const READING_MS = 1000;
 const AREAS_LINKED = 100;
 const [SHELVED_AROUND_HZ, AROUND_A_TONE_HZ, SHELVED_S] = [0.03, 0.25, 8 * 3600];
 
+// A terminal's emergency is unconfirmed too, but it must not be listed under an alert.
+const isMinor = (alarm) => alarm.kind === "unconfirmed" && alarm.level !== "emergency";
 const isUnconfirmed = (alarm) => alarm.kind === "unconfirmed";
 const isEnded = (alarm) => alarm.ended_at != null;
 
 // Acknowledging moves nothing, or the next alarm would come under the pointer.
 const inSteadyOrder = (a, b) =>
-  isEnded(a) - isEnded(b) || isUnconfirmed(a) - isUnconfirmed(b) || LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level) || b.raised_at - a.raised_at || a.id.localeCompare(b.id);
+  isEnded(a) - isEnded(b) || isMinor(a) - isMinor(b) || LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level) || isUnconfirmed(a) - isUnconfirmed(b) || b.raised_at - a.raised_at || a.id.localeCompare(b.id);
 
 // What each place last showed. A click there just after it changed was meant for what it showed before.
 let places = [];

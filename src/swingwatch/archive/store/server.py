@@ -417,7 +417,13 @@ class Store:
             settings_checksum=self._context.config.short_checksum(),
             differing_areas=self.referee.differing_areas(),
             cannot_write=self.cannot_write,
+            unlinked_areas=self._unlinked_areas(),
         )
+
+    def _unlinked_areas(self) -> int:
+        linked, own = {link.peer for link in self._links}, self.repairer.future_areas
+        halves = self._context.config.with_role("area", "standby")
+        return sum(node.number in own and node.name not in linked for node in halves)
 
     def _problems(self) -> list[str]:
         disk = self.disk

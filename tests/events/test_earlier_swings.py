@@ -88,3 +88,13 @@ def test_a_tracker_that_was_saved_remembers_the_witnesses():
         tracker.add(each)
         tracker = msgspec.msgpack.decode(msgspec.msgpack.encode(tracker), type=Tracker)
     assert tracker.unsettled() == find_events(records) and tracker.unsettled()[0].confirmed
+
+
+def test_only_so_many_unconfirmed_earlier_swings_stay_open_and_none_is_lost(monkeypatch):
+    monkeypatch.setattr("swingwatch.events.tracker.UNCONFIRMED_TOLD_KEPT", 5)
+    tracker = Tracker()
+    tracker.add(listing(10_000, *(entry(area) for area in range(3))))
+    lies = (listing(10_002 + 2 * n, entry(9, 400 + 200 * n, 440 + 200 * n)) for n in range(20))
+    final = [event for each in lies for event in tracker.add(each)]
+    assert sorted(each.confirmed for each in tracker.unsettled()) == [False] * 5 + [True]
+    assert len(final) == 15

@@ -273,9 +273,10 @@ def all_offered(area, now_s):
     return swings
 
 
+@pytest.mark.slow
 def test_an_area_keeps_all_the_swings_of_a_long_cut_in_bounded_room():
     area, said = Owed(), []
-    for number, end in enumerate(range(1000, 40_000, 60)):
+    for number, end in enumerate(range(1000, 40_000, 30)):
         swing = 0.2 + number % 7 / 5, 1 + number % 11, (OSCILLATING, SUSTAINED)[number % 2]
         said.append((end, *swing))
         area.add(end, True, Participant(fit_of([swing])).report)
@@ -283,7 +284,7 @@ def test_an_area_keeps_all_the_swings_of_a_long_cut_in_bounded_room():
     area.add(40_000, False, Participant(fit_of([(9, 1e9, GROWING)])).report)
     gravest, *swings = all_offered(area, 50_000)
     assert (gravest.frequency_hz, gravest.amplitude_mhz) == (9, SWING_LIMITS["mhz"][1])
-    assert len(swings) == MAX_APART
+    assert len(swings) == 2 * MAX_APART
     assert sum(one.kind != other.kind for one, other in pairwise(swings)) == 1
     for end, hz, mhz, kind in said:
         assert any(
@@ -293,6 +294,19 @@ def test_an_area_keeps_all_the_swings_of_a_long_cut_in_bounded_room():
             and each.amplitude_mhz >= mhz
             for each in swings
         )
+
+
+def test_zr1_healthy_swings_leave_a_warning_the_room_for_its_windows(monkeypatch):
+    monkeypatch.setattr("swingwatch.protocol.owed.MAX_APART", 5)
+    area, sizes = Owed(), [9] * 18 + [36] * 3 + [9] * 10
+    for end in range(1000, 1600, 60):
+        area.add(end, True, Participant(fit_of([(0.3, 2, OSCILLATING)])).report)
+    for number, mhz in enumerate(sizes):
+        area.add(2000 + 2 * number, True, Participant(fit_of([(0.7, mhz, SUSTAINED)])).report)
+    windows = [
+        w for each in all_offered(area, 9000) if each.kind == "sustained" for w in each.windows
+    ]
+    assert [each.claim.amplitude_mhz for each in sorted(windows, key=lambda w: w.end)] == sizes
 
 
 def test_swings_from_a_time_that_was_ahead_take_bounded_room_and_hold_up_no_others():

@@ -90,6 +90,7 @@ class Evidence:
         # What the rules have worked out from the findings at a frequency, until those change.
         self.readings_at: dict[float, list[tuple[Look, Finding]]] = {}
         self._windows: dict[tuple[int, int], list[Look]] = {}  # as found since those last changed
+        self._earlier_by_area: dict[int, list[Finding]] | None = None  # likewise
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
@@ -159,14 +160,14 @@ class Evidence:
     def last_claims(self, area: int, hz: float | None, is_earlier: bool) -> Iterator[Finding]:
         """Those of an area's claims of a swing that still count, the newest first. Of a present
         swing, they are its last `HOLD_S`, so that an alarm on an edge does not come and go."""
+        if is_earlier:
+            yield from (each for each in self._earlier_of(area) if same_place(each.hz, hz))
+            return
         since = self.now - UNCONFIRMED_HOLD_S
         for look in self.newest_first("window"):
             if look.window.end <= since:
                 return
-            if is_earlier:
-                listed = (f for f in look.earlier if f.area == area and not f.sighting.confirmed)
-                yield from (each for each in listed if same_place(each.hz, hz))
-            elif own := look.claims_at(area, hz):
+            if own := look.claims_at(area, hz):
                 since = max(since, look.window.end - HOLD_S)
                 yield from own
 
@@ -190,6 +191,14 @@ class Evidence:
         found, self._judged = earlier_findings(self.tracker.earlier, record, self.settings, judged)
         look.earlier.extend(self.replaced.earlier if self.replaced else found)
 
+    def _earlier_of(self, area: int) -> list[Finding]:
+        if self._earlier_by_area is None:
+            self._earlier_by_area = {}
+            for look in self.windows(UNCONFIRMED_HOLD_S):
+                for each in (each for each in look.earlier if not each.sighting.confirmed):
+                    self._earlier_by_area.setdefault(each.area, []).append(each)
+        return self._earlier_by_area.get(area, [])
+
     def _beside(self, found: Finding) -> Iterator[Finding]:
         near = (each for look in self.windows(HOLD_S, found.end) for each in look.findings)
         return (each for each in near if same_place(each.hz, found.hz))
@@ -203,7 +212,7 @@ class Evidence:
         looks = self._looks = list(self._looks)
         slot = self._slot(record)
         gone, looks[slot] = looks[slot], [look]
-        self._windows = {}
+        self._windows, self._earlier_by_area = {}, None
         # A low damping holds its alarm for as long as all the readings that raised it are here.
         needed = LAPSE_WINDOWS + rules.RULES["low_damping"].windows - 1
         spare = sum(map(attrgetter("sees_grid"), looks)) - needed

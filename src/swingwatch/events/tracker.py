@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from itertools import pairwise, permutations
+from operator import attrgetter
 
 import msgspec
 from msgspec import Struct
@@ -27,6 +28,9 @@ REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can o
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
 FINAL_KEPT = 20
+UNCONFIRMED_TOLD_KEPT = (
+    500  # earlier swings, for further entries to join. Liars can begin 10 a second
+)
 
 
 class Tracker(Struct):
@@ -359,7 +363,10 @@ class Tracker(Struct):
         self.swings = [swing for swing in self.swings if swing not in ended]
         self.read = {end: each for end, each in self.read.items() if end >= newest_end - KEPT_S}
         final = [s for s in self.ended if s.series != "window" or s.ends_by < newest_end - KEPT_S]
-        final = [s for s in final if not s.told_at or s.told_at < newest_end - KEPT_S]
+        told = [s for s in final if s.told_at and s.told_at >= newest_end - KEPT_S]
+        doubted = sorted((s for s in told if not s.confirmed), key=attrgetter("told_at"))
+        still_open = set(told).difference(doubted[:-UNCONFIRMED_TOLD_KEPT])
+        final = [swing for swing in final if swing not in still_open]
         self._drop(set(final))
         sure = [s for s in final if s.series == "window" and s.confirmed and s.is_event()]
         self.final = [*self.final, *sure][-FINAL_KEPT:]

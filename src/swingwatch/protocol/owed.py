@@ -28,7 +28,8 @@ from swingwatch.record import Claim, EarlierSwing, LateWindow, Notice, NoticeKin
 from swingwatch.signals.swing import same_swing
 
 MAX_OWED = 2 * (HEARD_FOR_S // STEP_S + 1)  # reports, of which a window has two at most
-# Old swings. Further ones join one of their kind and frequency, which keeps only its span and peak.
+# Old warnings, and as many healthy swings. Further ones join one of their kind and frequency, which
+# keeps only its span and peak.
 MAX_APART = 500
 MAX_CARRIED = 20  # by one record
 OFFERED_AT_ONCE = 32  # about 12 kB, which is a fifth of what a link may carry in a window
@@ -119,12 +120,15 @@ class Owed:
         def has_room(swing: OldSwing) -> bool:
             return 0 < len(swing.windows) < MAX_LATE_WINDOWS
 
+        def shares_room(swing: OldSwing) -> bool:
+            return (swing.kind == "oscillating") == (kind == "oscillating")
+
         end, claim, hz = window.end, window.claim, window.claim.frequency_hz
         alike = [s for s in self._old if s.kind == kind and same_swing(s.frequency_hz, hz)]
         known = min(
             (s for s in alike if has_room(s) and gap_s(s) <= WINDOW_S), key=gap_s, default=None
         )
-        if known is None and (len(self._old) < MAX_APART or not alike):
+        if known is None and (not alike or sum(map(shares_room, self._old)) < MAX_APART):
             self._old.append(known := OldSwing(end, end, kind, hz, 0.0))
             windows: tuple[LateWindow, ...] = (window,)
         else:

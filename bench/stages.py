@@ -11,8 +11,9 @@ from types import FrameType
 from swingwatch.config import GatewaySettings
 from swingwatch.offline.options import Options
 from swingwatch.record import Record
-from swingwatch.study.catalogue import Catalogue, find_files, look_into
+from swingwatch.study.catalogue import Catalogue
 from swingwatch.study.judging import Judged, judge_stretch
+from swingwatch.study.listing import find_files, look_into
 from swingwatch.study.parts import Leftovers, plan_parts, work_out
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.store import unpack_records
@@ -20,7 +21,7 @@ from swingwatch.study.store import unpack_records
 EVERY_S = 0.01
 # A sample counts for the first stage that has a function anywhere in its stack.
 STAGES = {
-    "Listing": ("catalogue.py", "look_into"),
+    "Listing": ("listing.py", "look_into"),
     "Opening": ("reel.py", "_wind"),
     "Cutting out": ("reel.py", None),
     "Ambient": ("ambient.py", "solve"),

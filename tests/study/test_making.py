@@ -20,8 +20,9 @@ from swingwatch.cli.main import dispatch
 from swingwatch.gateway.report.package import MANIFEST
 from swingwatch.offline.options import Options
 from swingwatch.study import making, parts, reel
-from swingwatch.study.catalogue import Catalogue, File, find_files, look_into
+from swingwatch.study.catalogue import Catalogue
 from swingwatch.study.findings import Gap
+from swingwatch.study.listing import Entry, File, find_files, look_into
 from swingwatch.study.pool import Pool
 from swingwatch.study.recipe import Recipe
 
@@ -76,7 +77,7 @@ def test_a_missing_file_of_one_of_an_areas_pmus_is_listed(tmp_path):
             write(tmp_path / f"in/{name}/{start}.csv", start, start + 10, stations=[name])
     study = make_study(tmp_path / "in", tmp_path / "out", area_map=dict.fromkeys(STATIONS, "North"))
     assert study.findings.gaps == [Gap(HOUR + 10, HOUR + 20, [0], ["Beech"])]
-    assert "No file has these stations (1): 'Beech'" in str(study)
+    assert "No file has these stations or lines (1): 'Beech'" in str(study)
 
 
 def test_more_files_can_be_open_than_the_usual_limit_allows(tmp_path):
@@ -126,7 +127,7 @@ def test_files_named_by_their_time_are_not_taken_for_new_pmus(tmp_path):
 def planned(*files):
     recipe = Recipe.of(Options())
     listed = [
-        File(name=str(at), stamp="", spans=[(HOUR + a, HOUR + b)], terminals=dict.fromkeys(own, ()))
+        File(name=str(at), stamp="", spans=[(HOUR + a, HOUR + b)], sensors=(*map(Entry, own),))
         for at, (a, b, own) in enumerate(files)
     ]
     return parts.plan_parts(Catalogue(listed, recipe), recipe)
@@ -251,7 +252,7 @@ def test_a_comtrade_pair_is_one_file_and_a_loop_of_links_ends(tmp_path):
 @pytest.mark.parametrize(
     ("change", "complaint"),
     [
-        ("PRAGMA user_version = 2", "has format 2, and needs a later swingwatch"),
+        ("PRAGMA user_version = 3", "has format 3, and needs a later swingwatch"),
         ("UPDATE about SET body = CAST(body || 'x' AS BLOB)", "does not match its checksum"),
         ("DELETE FROM about WHERE name = 'findings'", "is not finished"),
     ],

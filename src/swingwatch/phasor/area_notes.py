@@ -1,6 +1,5 @@
 """A hidden file beside each replay says whose samples it has, as its formats have no such field."""
 
-from collections.abc import Iterable
 from hashlib import sha256
 from pathlib import Path
 
@@ -13,18 +12,15 @@ def note_area(path: Path, area: int) -> None:
     _note_of(path).write_bytes(b"%d %s\n" % (area, _print_of(path)))
 
 
-def noted_areas(paths: Iterable[Path]) -> dict[Path, str]:
+def noted_areas(notes: dict[Path, str]) -> dict[Path, str]:
     """Empty unless all are replays, of several areas. One area's stations are studied apart."""
-    notes = {path: _noted(path) for path in paths}
-    if len(set(notes.values())) < 2 or not all(map(bytes.isdigit, notes.values())):
-        return {}
-    return {path: note.decode() for path, note in notes.items()}
+    return notes if len(set(notes.values())) > 1 and all(notes.values()) else {}
 
 
-def _noted(path: Path) -> bytes:
-    """Empty if the note was written for another file of that name."""
+def noted_area(path: Path) -> str:
+    """Empty if it has no note, or if that was written for another file of its name."""
     area, _, printed = read_at_most(_note_of(path), 128).strip().partition(b" ")
-    return area if printed and printed == _print_of(path) else b""
+    return area.decode() if area.isdigit() and printed and printed == _print_of(path) else ""
 
 
 def _print_of(path: Path) -> bytes:

@@ -61,6 +61,7 @@ class Recording:
                 "%d stations differ from one of the same name in another file, and count apart: %s",
                 *(len(split), some_of(split)),
             )
+        self.rows = sensors.rows  # also those that are in no area
         areas = group_into_areas(sensors.rows, area_map)
         self.area_names = dict(zip(area_ids(list(areas)), areas, strict=True))
         self.area_ids = sorted(self.area_names)

@@ -7,9 +7,10 @@ from msgspec import Struct
 from swingwatch.events.words import area_names, moment
 from swingwatch.phasor.names import some_of
 from swingwatch.phasor.readers.source import Span
-from swingwatch.study.catalogue import Catalogue, File
+from swingwatch.study.catalogue import Catalogue
 from swingwatch.study.findings import Gap
-from swingwatch.study.store import Done
+from swingwatch.study.listing import File
+from swingwatch.study.store import Done, Store
 
 MOST_LISTED = 10
 MOST_NOTES = 1000
@@ -40,7 +41,8 @@ class Contents(Struct, kw_only=True):
             edges=[(firsts.get(start, ""), lasts.get(end, "")) for start, end in catalogue.spans],
             areas={a: Area(name, *catalogue.lives[a]) for a, name in catalogue.area_names.items()},
             layouts=dict(Counter(file.layout for file in catalogue.files).most_common()),
-            problems=[f"{file.name}: {file.problem}" for file in files if file.problem],
+            problems=[f"{file.name}: {file.problem}" for file in files if file.problem]
+            + [f"{name}: the area map names none of its stations" for name in catalogue.unmapped],
             notes=_distinct(catalogue.notes),
         )
 
@@ -66,7 +68,10 @@ class Contents(Struct, kw_only=True):
 
     def why(self, gap: Gap) -> str:
         if gap.stations:
-            return f"No file has these stations ({len(gap.stations)}): {some_of(gap.stations)}."
+            names = some_of(gap.stations)
+            return f"No file has these stations or lines ({len(gap.stations)}): {names}."
+        if gap.is_partial:
+            return f"Some sensors have no usable samples in {area_names(gap.areas, self.names)}."
         if gap.areas:
             return f"Silent ({len(gap.areas)}): {area_names(gap.areas, self.names)}."
         for at in range(1, len(self.spans)):
@@ -85,6 +90,12 @@ class Contents(Struct, kw_only=True):
             *at_most(self.notes, "more warnings"),
             *at_most([f"cannot use {each}" for each in self.problems], "more files"),
         ]
+
+
+def names_in(store: Store) -> dict[int, str]:
+    """Of the areas that the study has so far."""
+    contents = store.about("contents", Contents)
+    return contents.names if contents else {}
 
 
 def at_most(lines: list[str], others: str) -> list[str]:

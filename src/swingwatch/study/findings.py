@@ -29,6 +29,7 @@ class Gap(Struct):
     areas: list[int] = []  # If there are any, only these areas were not watched.
     # If there are any, only these stations were not watched, since no file has them.
     stations: list[str] = []
+    is_partial: bool = False  # Only some sensors of those areas were not watched.
 
 
 class Tally(Struct):
@@ -81,6 +82,7 @@ class _Watch:
         self.outcomes = Counter[str]()
         self._seen: list[Span] = []
         self._silences: dict[int, list[Span]] = defaultdict(list)
+        self._partial: dict[int, list[Span]] = defaultdict(list)
         self._used, self._silent, self._excluded = Counter[int](), Counter[int](), Counter[int]()
 
     def add(self, record: Record) -> None:
@@ -92,6 +94,8 @@ class _Watch:
             extend(self._seen, record.window.start, end := record.window.end, 0)
             for area in record.silent:
                 extend(self._silences[area], end - STEP_S, end, ONE_SPELL_S)
+            for area in record.unwatched_areas:
+                extend(self._partial[area], end - STEP_S, end, ONE_SPELL_S)
 
     def tallies(self) -> dict[int, Tally]:
         windows = sorted((self._used + self._silent + self._excluded).items())
@@ -106,9 +110,12 @@ class _Watch:
             gaps.append(Gap(int(start), int(end), sorted({*stations.values()}), sorted(stations)))
             for area in stations.values():
                 explained[area].append((start, end + WINDOW_S))
-        silent = defaultdict(list)
-        for area, spells in sorted(self._silences.items()):
-            for start, end in without(spells, joined(explained[area], 0)):
-                silent[int(start), int(end)].append(area)
-        gaps += (Gap(*span, areas) for span, areas in silent.items())
+        for of_areas, is_partial in (self._silences, False), (self._partial, True):
+            alike = defaultdict(list)
+            for area, spells in sorted(of_areas.items()):
+                wider = unwatched + self._silences.get(area, []) if is_partial else []
+                known = explained[area] + [(start, end + WINDOW_S) for start, end in wider]
+                for start, end in without(spells, joined(known, 0)):
+                    alike[int(start), int(end)].append(area)
+            gaps += (Gap(*span, areas, is_partial=is_partial) for span, areas in alike.items())
         return sorted(gaps, key=lambda gap: (gap.start, gap.end))

@@ -11,11 +11,13 @@ from uuid import uuid4
 
 from swingwatch.arrays import WINDOW_S
 from swingwatch.errors import UserError
+from swingwatch.events.words import moment
 from swingwatch.offline.options import FileName, Options, alarm_settings
 from swingwatch.phasor.names import some_of
-from swingwatch.study.catalogue import Catalogue, File, escaped, find_files, look_into
-from swingwatch.study.contents import Contents
+from swingwatch.study.catalogue import Catalogue
+from swingwatch.study.contents import Contents, at_most, names_in
 from swingwatch.study.findings import Findings, survey
+from swingwatch.study.listing import File, escaped, find_files, look_into
 from swingwatch.study.parts import Leftovers, Part, plan_parts, work_out
 from swingwatch.study.pool import (
     Pool,
@@ -29,6 +31,7 @@ from swingwatch.study.pool import (
 )
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.saved import SavedStudy, judged, limits_of
+from swingwatch.study.spans import without
 from swingwatch.study.store import FINDINGS, Done, Store, is_study
 
 Say = Callable[[Iterable[str]], None]
@@ -64,13 +67,15 @@ def make(
     folder, is_told = folder.absolute(), say is not None
     stamps = find_files(folder)
     with Store.writing(out) as store:
-        before = None
+        before, known_names = None, {}
         with suppress(UserError):  # they are worked out again in any case
             before = store.about(FINDINGS, Findings)
+        with suppress(UserError):
+            known_names = names_in(store) if store.parts() else {}
         _check_resumable(store, recipe, stamps)
         with dask_pool(dask, is_told) if dask else local_pool(options.jobs, is_told) as pool:
             files = _look_into_all(store, pool, folder, recipe, stamps)
-            catalogue = Catalogue(files, recipe)
+            catalogue = Catalogue(files, recipe, known_names)
             if not any(end_s - start_s >= WINDOW_S for start_s, end_s in catalogue.spans):
                 raise UserError(_why_empty(folder, files, recipe))
             parts = plan_parts(catalogue, recipe)
@@ -78,7 +83,10 @@ def make(
             if say:
                 say(contents.lines())
             _work_out_all(store, pool, folder, recipe, parts)
+        told = set(contents.notes)
         contents.add_troubles(store.parts())
+        if say and (notes := [note for note in contents.notes if note not in told]):
+            say(at_most(notes, "more warnings"))
         store.put_about("contents", contents)
         found = survey(store.periods(-math.inf, math.inf), contents.spans, catalogue.absences())
         store.put_about(FINDINGS, judged(store, contents, found, settings, options.jobs, is_told))
@@ -115,8 +123,20 @@ def _look_into_all(
     due = [name for name in stamps if name not in kept]
     tasks = ((partial(_look_into, folder, recipe, name, stamps[name]), 1) for name in due)
     for files in pool.results("Reading the files", tasks, len(due)):
+        _check_nothing_is_lost(store, known, files)
         store.put_files(files)
     return list(store.files().values())
+
+
+def _check_nothing_is_lost(store: Store, known: dict[str, File], files: list[File]) -> None:
+    """As when a pair's .dat file has expired, or the target of a link."""
+    for file in (each for each in files if each.name in known):
+        if (lost := without(known[file.name].spans, file.spans)) and store.parts():
+            why = file.problem or f"it no longer has {moment(lost[0][0])} to {moment(lost[0][1])}"
+            raise UserError(
+                f"{store.folder} was made from {file.name}, but {why}:"
+                " put it back, or name a new folder for --out"
+            )
 
 
 def _work_out_all(

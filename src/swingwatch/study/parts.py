@@ -26,10 +26,11 @@ from swingwatch.offline.lines import lines_in
 from swingwatch.offline.options import hostile_budget_of, roster_of
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
-from swingwatch.study.catalogue import Catalogue, File, problem_of, warnings_kept
+from swingwatch.study.catalogue import Catalogue, Member
+from swingwatch.study.listing import File, problem_of, warnings_kept
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.reel import BEHIND_S, Opened, Reel
-from swingwatch.study.spans import clipped
+from swingwatch.study.spans import clipped, without
 from swingwatch.study.store import Done, pack
 
 PART_S = 3600
@@ -37,7 +38,7 @@ LEAD_S = 600  # The estimator starts this long before a part. The records of tha
 # A part reads the samples of this long before its start.
 REACH_S = LEAD_S + AMBIENT_SPAN_S + BEHIND_S
 BLIND_FOR_S = 900  # This much of a gap gets records that refuse, as it would in a cluster.
-# An area counts as silent for this long after its last sample. Then it has left the study.
+# An area or a sensor is missed for this long after its last sample. Then it has left the study.
 MISSED_FOR_S = 3600
 
 
@@ -49,7 +50,7 @@ class Part(Struct, kw_only=True):
     spans: list[Span]  # The spans that get records, as far as this part needs to know them.
     bounds: Span
     files: list[File]
-    area_map: dict[str, str]
+    members: list[tuple[Member, Span]]  # that some of those files lack, and when each is expected
     area_names: dict[int, str]
     roster: list[int]  # The areas that --without leaves.
     hostile_budget: int
@@ -57,8 +58,8 @@ class Part(Struct, kw_only=True):
 
     def fingerprint(self) -> str:
         """A part is worked out again only if this changes."""
-        stamps = [(file.name, file.stamp) for file in self.files]
-        own = msgspec.structs.replace(self, files=[], area_map={})
+        stamps = [(f.name, f.stamp, [each.area for each in f.sensors]) for f in self.files]
+        own = msgspec.structs.replace(self, files=[])
         return sha256(msgspec.json.encode([own, stamps])).hexdigest()
 
     def jobs(self) -> list[analysis.Job]:
@@ -100,6 +101,14 @@ def plan_parts(catalogue: Catalogue, recipe: Recipe) -> list[Part]:
         from_s, to_s = start - MISSED_FOR_S, start + PERIOD_S - analysis.EDGE_SLACK_S
         return [a for a in catalogue.area_ids if lives[a][0] < to_s and from_s < lives[a][1]]
 
+    def expected(from_s: int, to_s: int) -> list[tuple[Member, Span]]:
+        found = []
+        for member, own in catalogue.members.items():
+            life = max(own[0][0], from_s), min(own[-1][1] + MISSED_FOR_S, to_s)
+            if life[0] < life[1] and without(list(clipped(catalogue.spans, *life)), own):
+                found.append((member, life))
+        return found
+
     def part(start: int, end: int, areas: list[int]) -> Part:
         from_s, to_s = start - REACH_S, end + PERIOD_S
         near = (file for hour in _steps(from_s, end + 1, PART_S) for file in files_by_hour[hour])
@@ -110,7 +119,7 @@ def plan_parts(catalogue: Catalogue, recipe: Recipe) -> list[Part]:
             spans=list(clipped(spans, from_s, to_s)),
             bounds=(max(spans[0][0], from_s), min(spans[-1][1], to_s)),
             files=list({f.name: f for f in near if f.overlaps(from_s, end + 1)}.values()),
-            area_map=catalogue.area_map,
+            members=expected(from_s, end),
             area_names={area: catalogue.area_names[area] for area in areas},
             roster=[area for area in areas if area in roster],
             hostile_budget=min(
@@ -158,7 +167,7 @@ def work_out(
     """
     hints, jobs, left = recipe.reading_hints(), part.jobs(), left or Leftovers()
     left.opened = {f.name: left.opened[f.name] for f in part.files if f.name in left.opened}
-    reel = Reel(folder, part.files, hints, part.area_map, part.area_names, part.bounds, left.opened)
+    reel = Reel(folder, part.files, hints, part.area_names, part.bounds, part.members, left.opened)
     periods: dict[int, list[Record]] = defaultdict(list)
     means: dict[int, PeriodMeans] = defaultdict(PeriodMeans)
     failure, step_s = None, part.seconds() / max(len(jobs), 1)

@@ -52,9 +52,6 @@ class Recipe(Struct, kw_only=True):
     def reading_hints(self) -> Hints:
         return Hints(**self.hints, map=SignalMap(Signal(**row) for row in self.map))
 
-    def groups_stations(self) -> bool:
-        return bool(self.area_map) or any("area" in row for row in self.map)
-
     def differences(self, other: "Recipe") -> list[str]:
         """The options that differ, as a user writes them."""
         own, others = ({**each.hints, **_fields(each)} for each in (self, other))

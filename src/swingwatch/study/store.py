@@ -18,9 +18,9 @@ from swingwatch.gateway.associations.terminals import Period, unpacked
 from swingwatch.gateway.history.digest import PERIOD_S
 from swingwatch.gateway.history.rows import Damaged, checked, insert, is_sound
 from swingwatch.record import Record
-from swingwatch.study.catalogue import DATABASE, File
+from swingwatch.study.listing import DATABASE, File
 
-STUDY_FORMAT = 1  # raise it when an earlier release would misread a study
+STUDY_FORMAT = 2  # raise it when an earlier release would misread a study
 APPLICATION_ID = int.from_bytes(b"swst")
 SCHEMA = f"""
 BEGIN;
@@ -132,6 +132,8 @@ class Store:
     def put_files(self, files: Sequence[File], gone: Iterable[str] = ()) -> None:
         with self._transaction() as connection:
             insert(connection, "files", ((f.name, pack([f])) for f in files), "REPLACE")
+            if files:
+                connection.execute(f"PRAGMA user_version = {STUDY_FORMAT}")
             connection.executemany("DELETE FROM files WHERE name = ?", zip(gone))
 
     def parts(self) -> list[Done]:

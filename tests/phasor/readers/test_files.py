@@ -356,3 +356,9 @@ def test_a_damaged_file_is_read_or_refused_in_one_line(tmp_path, name, rounds=80
         else:
             samples = all_samples(recording, int(recording.start_s))
             assert not (np.abs(samples - 55) > 12).any()
+
+
+def test_a_comtrade_files_own_zone_comes_before_the_option(tmp_path):
+    pair = [save(tmp_path / "a.cfg", cfg_text()), save(tmp_path / "a.dat", ascii_data())]
+    told = open_recording(pair, hints=Hints(timezone="America/Chicago"))
+    assert told.start_s == open_recording(pair).start_s

@@ -273,7 +273,7 @@ def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str], set[t
     """In Unix seconds, or 0 without a date. The 2013 revision gives the zone."""
     codes = _TIME_CODE.search(text)
     if cfg.rev_year == "2013" and codes and (zone := _ZONE.match(codes[1])):
-        hints = replace(hints, timezone=hints.timezone or f"{zone[1] or '+'}{zone[2]}")
+        hints = replace(hints, timezone=f"{zone[1] or '+'}{zone[2]}")
     if hints.day_first is None:
         hints = replace(hints, day_first=cfg.rev_year != "1991")
     line = _STAMP_LINE.search(text)

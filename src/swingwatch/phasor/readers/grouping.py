@@ -3,11 +3,12 @@
 import logging
 import re
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from swingwatch.errors import UserError
-from swingwatch.phasor.area_notes import noted_areas
+from swingwatch.phasor.area_notes import noted_area, noted_areas
 from swingwatch.phasor.names import folded, shown, some_of
 from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.line_ends import LineEnds
@@ -36,6 +37,10 @@ class Row:
     path: Path
     parts: list[tuple[SensorSource, int]] = field(default_factory=list)
     line_ends: LineEnds = field(default_factory=LineEnds)
+
+    def aliases(self) -> tuple[str, ...]:
+        sensors = self.sensor, *(source.sensors[index] for source, index in self.parts)
+        return tuple(dict.fromkeys(each.alias for each in sensors if each.alias))
 
 
 def shared_s(one: Span, other: Span) -> float:
@@ -122,12 +127,14 @@ def _is_copy_of(name: str, original: str) -> bool:
     return bool(re.fullmatch(rf"(?:copy of )?{re.escape(original)}(?:[\W_].*)?", name, re.I))
 
 
-def group_into_areas(rows: list[Row], mapping: dict[str, str] | None) -> dict[str, list[Row]]:
+def group_into_areas(
+    rows: list[Row], mapping: dict[str, str] | None, note_of: Callable[[Path], str] = noted_area
+) -> dict[str, list[Row]]:
     """A map may name a station, a column or a whole file."""
     areas: dict[str, list[Row]] = defaultdict(list)
     unmapped = []
     has_areas = bool(mapping) or any(row.sensor.area for row in rows)
-    noted = {} if has_areas else noted_areas({row.path for row in rows})
+    noted = {} if has_areas else noted_areas({at: note_of(at) for at in {r.path for r in rows}})
     stations = {row.station for row in rows}
     by_name = {folded(row.station): row for row in rows if row.station and not row.sensor.same_as}
     with_frequency = {folded(row.station): row for row in rows if not row.sensor.is_extra}
@@ -161,11 +168,14 @@ def _mapped(row: Row, mapping: dict[str, str]) -> str | None:
         return next(filter(None, (mapping.get(folded(name)) for name in names)), None)
 
     column = row.sensor.channel.rpartition(" ")[0]
-    aliases = {source.sensors[index].alias: 0 for source, index in row.parts}
     # Another station's namesake, such as PMU (2), needs a row of its own.
-    others = [name for name in aliases if name and row.station == row.sensor.station]
+    others = row.aliases() if row.station == row.sensor.station else ()
     by_station = first_of(row.station, column, without_stream(row.station), *others)
-    return by_station or first_of(row.path.name, plain_name(row.path).stem)
+    return by_station or mapped_file(row.path, mapping)
+
+
+def mapped_file(path: Path, mapping: dict[str, str]) -> str | None:
+    return mapping.get(folded(path.name)) or mapping.get(folded(plain_name(path).stem))
 
 
 def area_ids(names: list[str]) -> list[int]:

@@ -10,7 +10,9 @@ import numpy as np
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.arrays import RATE_HZ
 from swingwatch.gateway.waveforms import WaveformReader, Waveforms
-from swingwatch.study.catalogue import Catalogue, warnings_kept
+from swingwatch.study.catalogue import Catalogue
+from swingwatch.study.contents import names_in
+from swingwatch.study.listing import warnings_kept
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.reel import Reel
 from swingwatch.study.store import Store
@@ -38,14 +40,14 @@ class FileWaveforms(WaveformReader):
 
     @cached_property
     def _catalogue(self) -> Catalogue:
-        return Catalogue(list(self._store.files().values()), self._recipe)
+        return Catalogue(list(self._store.files().values()), self._recipe, names_in(self._store))
 
     def _reel_for(self, area: int, from_s: int, to_s: int) -> Reel:
         whole = self._catalogue
         files = [f for f in whole.files if f.overlaps(from_s, to_s) and area in whole.areas_in(f)]
         if self._reel is None or self._reel.files != files or self._reel.unread:
             hints, bounds = self._recipe.reading_hints(), (whole.spans[0][0], whole.spans[-1][1])
-            self._reel = Reel(self._folder, files, hints, whole.area_map, whole.area_names, bounds)
+            self._reel = Reel(self._folder, files, hints, whole.area_names, bounds)
         return self._reel
 
     def _fill_from_files(self, read: Waveforms, to_s: int) -> None:

@@ -36,6 +36,7 @@ from swingwatch.phasor.export import as_csv
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.recording import open_recording
 
 CONFIG = Configuration(7, tuple(Station(name, 1) for name in STATIONS))

@@ -133,7 +133,6 @@ def test_a_forced_swing_keeps_its_alarm_through_a_gap_and_a_short_circuit():
     assert simulate(plan, lose_the_frames_during_a_forcing).breaches == []
 
 
-@pytest.mark.xfail(strict=True, reason="SI7: an area that has heard nobody has only its own clock")
 def test_an_area_that_starts_cut_off_with_a_wrong_clock_has_its_frames_acknowledged():
     faults = [Fault("cut", "area-0", for_s=40, others="coordinator", nodes_only=True)]
     faults += [Fault("step-clock", "area-0", for_s=40, amount=3600), Fault("kill", "area-0", 1)]

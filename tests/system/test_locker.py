@@ -10,6 +10,7 @@ from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE
 from swingwatch.phasor.codec.framing import Command
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.system.locker import Locker
+from swingwatch.system.recent_reads import RecentReads
 
 CONFIG = configuration()
 BREAKS = {
@@ -92,6 +93,36 @@ async def test_tc2_a_restart_waits_only_for_answers_that_the_device_gives(answer
         await asyncio.wait(tasks)
     locker.close()
     assert heard == [Command.SEND_CFG2, Command.SEND_CFG3, Command.START]  # YR2: it asks again
+
+
+async def test_nj7_frames_that_were_read_just_before_a_kill_reach_the_next_process():
+    locker, (device, own) = Locker(), socket.socketpair()
+    stream, sent = Stream(host="127.0.0.1", port=1, idcode=7), frames(CONFIG, 0, 3)
+    [link] = StreamReader([stream], locker=locker)._links
+    with device, own:
+        own.setblocking(False)
+        link._connection = own
+        for part in (encode_configuration(CONFIG), sent[:1000], sent[1000:3000]):
+            device.sendall(part)
+            link.read()
+        device.sendall(sent[3000:])
+        left = StreamReader([stream], locker=locker)
+        left._connections.close_inherited()
+    assert [(run.frames, run.doubts) for run in left.take(ORIGIN_S + 3).left] == [(sent, b"")]
+    locker.close()
+
+
+def test_the_reads_that_are_kept_have_no_gap_and_none_from_before_a_change(monkeypatch):
+    monkeypatch.setattr("swingwatch.system.recent_reads.PART_BYTES", 400)
+    monkeypatch.setattr("swingwatch.system.recent_reads.KEPT_S", 1e9)
+    reads, parts = RecentReads(), [bytes([n]) * (1 + n % 7) for n in range(100)]
+    for count, part in enumerate(parts, 1):
+        reads.add("a", part)
+        reads.add("b", part if count != 99 else b"")
+        kept = reads.by_stream()["a"]
+        assert kept == parts[count - len(kept) : count] and len(kept) >= min(count, 6)
+    assert reads.by_stream()["b"] == parts[99:]
+    reads.close()
 
 
 def closed_port():

@@ -231,6 +231,13 @@ def _own(doubts: bytes, excerpt: Excerpt) -> bytes:
     return own if any(own) else b""
 
 
+def _after(frame: bytes, run: RawRun) -> RawRun:
+    """A new splitter repeats its last process's last reads, which may have been passed on."""
+    if not frame or (at := run.frames.rfind(frame)) < 0:
+        return run
+    return run.only(list(range(at // len(frame) + 1, len(run.times_s))))
+
+
 class AreaStreams(StreamReader):
     """The area's side: its own connections, and its stations from its machine's splitter."""
 
@@ -240,6 +247,7 @@ class AreaStreams(StreamReader):
         self.on_dropped: Callable[[list[Span]], object] = len
         self.before_change: Callable[[], object] = lambda: None  # it must `take` at once
         self._context, self._was_linked = context, False
+        self._last_frames: dict[str, bytes] = {}  # by stream
         context.follow(self._plan)
         self._note_absence()
 
@@ -272,7 +280,11 @@ class AreaStreams(StreamReader):
             inbox.said, self.shared_drifts[share.stream] = share.problems, share.drift
             # What came while this process dialled again follows on from what it has had.
             missed, left = (share.left, []) if self._was_linked else ([], share.left)
-            inbox.keep(missed + share.runs, share.rulings)
+            last = self._last_frames.get(share.stream, b"")
+            runs = [rest for run in missed if (rest := _after(last, run)).times_s] + share.runs
+            if runs:
+                self._last_frames[share.stream] = runs[-1].only([len(runs[-1].times_s) - 1]).frames
+            inbox.keep(runs, share.rulings)
             self.left += left
             self.on_frames()
 

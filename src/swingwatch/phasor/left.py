@@ -11,9 +11,10 @@ from swingwatch.system.locker import Note
 
 
 class LeftConnection:
-    def __init__(self, note: Note, connection: socket.socket) -> None:
+    def __init__(self, note: Note, connection: socket.socket, reads: list[bytes]) -> None:
+        """`reads` are the last bytes that the earlier process took out of it."""
         (self._stream, configuration, _), self.connection = note, connection
-        self._parts, self._given = [configuration], 0
+        self._parts, self._given = [configuration, *reads], 0
 
     def read(self) -> list[RawRun]:
         """The frames since the last call. Nobody will confirm their layout, so those that need

@@ -12,6 +12,7 @@ from contextlib import suppress
 import msgspec
 
 from swingwatch.system.linux import memory_file
+from swingwatch.system.recent_reads import RecentReads
 
 IN_A_MESSAGE = 250  # descriptors. Linux allows 253
 Note = tuple[str, bytes, int]  # a stream, its configuration, and its tries that are left for CFG-3
@@ -20,6 +21,7 @@ Note = tuple[str, bytes, int]  # a stream, its configuration, and its tries that
 class Locker:
     def __init__(self) -> None:
         self._ends = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        self.reads = RecentReads()  # which its holder may not have passed on yet
 
     def put(self, connections: Sequence[tuple[Note, socket.socket]]) -> None:
         """In place of what it held."""
@@ -42,5 +44,6 @@ class Locker:
         return found
 
     def close(self) -> None:
+        self.reads.close()
         for end in self._ends:
             end.close()

@@ -184,6 +184,8 @@ async def test_many_ranges_are_listed_and_expired_a_step_at_a_time(tmp_path, mon
     await asyncio.sleep(0)
     assert not listing.done()
     assert await listing == kept.within(0, (20, 900))
+    monkeypatch.setattr(promises, "PASSED_A_STEP", 2)
+    assert await kept.within_in_steps(0, (400, 450)) == kept.within(0, (400, 450))
     listing, after, steps = asyncio.create_task(kept.within_in_steps(0, ALL_TIME)), 0, 0
     while after := kept.expire(500, lambda _: [(102, 104), (500, 999)], after):
         steps += 1
@@ -199,3 +201,41 @@ async def test_a_store_describes_an_area_of_many_ranges_whole(rig, monkeypatch):
         claims = [(0, at_ms + 1000 * n, at_ms + 1000 * n + 500) for n in range(35)]
         await links.ask_all(messages.Promise(1, claims), messages.Done)
     assert await rig.ranges(1) == [(n, n + 0.5) for n in range(35)]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_claim_joins_only_so_many_ranges_at_once_and_all_in_the_end(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(promises, "JOINED_A_STEP", 3)
+    chance, kept = random.Random(seed), Promises(tmp_path / "promises", 86_400)
+    kept.add(rows := [(0, 0, 10 * n, 10 * n + 5) for n in range(100)])
+    starts = [chance.randrange(1000) for _ in range(4)]
+    rows += (left := [(0, 0, at, at + chance.randrange(100, 300)) for at in starts])
+    while left:
+        before = len(kept.within(0, ALL_TIME))
+        left, others = kept.add_some([left, [(1, 0, 0, 9)]])
+        assert before - len(kept.within(0, ALL_TIME)) <= 3 and not others
+    assert [claim[1:] for claim in kept.within(0, ALL_TIME)] == merged(row[2:] for row in rows)
+
+
+async def test_a_promise_that_takes_many_steps_is_answered_once_it_is_whole(rig, monkeypatch):
+    monkeypatch.setattr(promises, "JOINED_A_STEP", 3)
+    at_ms, kept = 1000 * rig.origin_s, rig.stores["store-0"].disk.promises
+    async with rig.links_of("area-1") as links:
+        claims = [(0, at_ms + 10 * n, at_ms + 10 * n + 5) for n in range(30)]
+        for own in claims, [whole := (0, at_ms, at_ms + 999)]:
+            assert isinstance(await links.ask("store-0", messages.Promise(1, own)), messages.Done)
+        assert kept.within(1, ALL_TIME) == [whole]
+
+
+@pytest.mark.slow
+async def test_many_ranges_are_verified_by_a_worker_which_finds_damage(tmp_path, monkeypatch):
+    monkeypatch.setattr(promises, "ROWS_A_STEP", 1)
+    (kept := Promises(tmp_path / "promises", 86_400)).add((0, n, 0, 1) for n in range(50))
+    with monkeypatch.context() as patch:
+        patch.setattr(kept, "verify", pytest.fail)
+        await kept.verify_aside()
+    with kept._writing() as db:
+        db.execute("UPDATE promises SET to_ms = 2 WHERE lane = 7")
+    with pytest.raises(OSError, match="checksum"):
+        await kept.verify_aside()
+    assert kept.set_aside

@@ -21,6 +21,7 @@ SEALED_S = 20.0
 GRACE_S = 0.05  # how long the remaining stores are waited for, once enough have answered
 HOPE_S = 1.0  # and how long, while those that matter most are still missing
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
+RANGES_BYTES = 4 << 20  # that a lying area's ranges can take in a reply, for each day of them
 LOOK_AGAIN_S = 1.0
 R = TypeVar("R", bound=messages.StoreMessage)
 
@@ -51,7 +52,8 @@ class StoreLinks:
         self.up: dict[str, Link] = {}
         self.ids = itertools.count(1)
         self._context, self._unasked, self._may_stripe = context, unasked, may_stripe
-        self._limits = Limits(messages.MAX_MESSAGE_BYTES, 1e12, unsent_bytes)
+        days = context.config.archive.retention_s // 86_400
+        self._limits = Limits(messages.MAX_MESSAGE_BYTES + days * RANGES_BYTES, 1e12, unsent_bytes)
         self._dialling: dict[str, asyncio.Task[None]] = {}
         self._waiting: dict[int, _Asked] = {}
         self._linked = asyncio.Event()

@@ -8,12 +8,14 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from support.gateway import mode, record, until
 
-from swingwatch.config import NamedMode
+from swingwatch.config import NamedMode, Stream
 from swingwatch.gateway import feed
 from swingwatch.gateway.api import metrics
 from swingwatch.gateway.api.access import Access
 from swingwatch.gateway.api.app import make_app
 from swingwatch.gateway.health import NOT_ANSWERING
+from swingwatch.phasor.delivery import Delivery
+from swingwatch.protocol.status import AreaStatus
 from swingwatch.record import Exclusion, Withheld
 
 
@@ -160,6 +162,15 @@ async def test_areas_and_metrics_describe_the_newest_window(rig):
     rig.now_s += 10
     await until(lambda: rig.gateways[0].feed.overdue_count)
     assert {area["state"] for area in (await rig.get("/v1/areas")).json["areas"]} == {"unknown"}
+
+
+async def test_only_the_streams_of_the_description_become_series(rig):
+    (area := rig.config.named("area-0")).streams = [Stream(host="pdc", port=4712, idcode=1)]
+    await rig.start(0)
+    told = [Delivery(name, 5, 100.0) for name in (area.streams[0].name, "invented")]
+    rig.gateways[0].coordinators.areas = lambda: {0: AreaStatus(0, streams=told)}
+    body = (await rig.get("/metrics")).body
+    assert b'stream="pdc:4712/1"' in body and b"invented" not in body
 
 
 async def test_the_description_lists_every_route(rig):

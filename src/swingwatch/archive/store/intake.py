@@ -101,10 +101,16 @@ class Intake:
             self._report(f"its disk took {taken_s:.1f} s to sync")
 
     def _commit_promises(self) -> None:
+        """A promise that joins many ranges takes several turns, and is answered after the last."""
         promises, self._promises = self._promises, []
-        with self._answering([asker for _, asker in promises]):
+        with self._answering(askers := [asker for _, asker in promises]):
             self._disk.backlogs.save()
-            self._disk.promises.add(row for rows, _ in promises for row in rows)
+            left = self._disk.promises.add_some(rows for rows, _ in promises)
+            outcomes = list(zip(left, askers, strict=True))
+            askers[:] = [asker for rows, asker in outcomes if not rows]
+            for rows, asker in outcomes:
+                if rows:
+                    self.add_promises(rows, asker)
 
     def _commit_batches(self, slot: int, entries: list[tuple[Batch, Asker]]) -> None:
         self.is_failing = True

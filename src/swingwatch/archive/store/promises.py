@@ -9,13 +9,14 @@ import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, STANDBY_LANES, Claim, Span, common
 from swingwatch.archive.store.database import connect, copy_of, is_damage, parts_of
 from swingwatch.archive.store.legacy import OF_NO_ROWS, Legacy, as_bytes
+from swingwatch.system.workers import Overrun, Workers
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +33,9 @@ ROWS_PER_DAY = 40_000  # for each area, in its own lane and in the others; twice
 # Time itself bounds the number of longer ranges. So a lying half cannot crowd out the other's.
 FRAGMENT_MS = 2000
 ROWS_A_STEP = 2000  # of work on more rows than that, between which the store serves others
+PASSED_A_STEP = 10  # times as many, of those that SQLite only passes over
+JOINED_A_STEP = 250  # of one area's rows, since a single claim can join all that it has
+VERIFY_S = 3600.0  # of the processor's time, which is enough for hundreds of millions of rows
 LANES_REMEMBERED = 100_000  # with their newest rows, in about 30 MB
 
 
@@ -86,7 +90,25 @@ class Promises:
         """One synced transaction."""
         with self._writing() as db:
             for row in rows:
-                self._merge(db, *row)
+                self._merge(db, row, ALL_TIME[1])
+
+    def add_some(self, groups: Iterable[Iterable[Row]]) -> list[list[Row]]:
+        """As `add`, within one step for each area. Gives what is left of each group."""
+        joined, left = Counter[int](), list[list[Row]]()
+        with self._writing() as db:
+            for group in groups:
+                left.append([])
+                for area, lane, start, end in group:
+                    if (room := JOINED_A_STEP - joined[area]) > 0:
+                        start, count = self._merge(db, (area, lane, start, end), 1 + room)
+                        joined[area] += count
+                    if start < end:
+                        left[-1].append((area, lane, start, end))
+        return left
+
+    async def add_in_steps(self, rows: Iterable[Row]) -> None:
+        while rows := self.add_some([rows])[0]:
+            await asyncio.sleep(0)
 
     def within(self, area: int, span: Span) -> list[Claim]:
         with self._using() as db:
@@ -95,16 +117,19 @@ class Promises:
 
     async def within_in_steps(self, area: int, span: Span) -> list[Claim]:
         """As `within`, in brief steps. A row that grows meanwhile only moves further on."""
-        query = f"""SELECT {COLUMNS} FROM promises WHERE area = ? AND (lane, to_ms) > (?, ?)
-            ORDER BY lane, to_ms LIMIT ?"""
+        after = "FROM promises WHERE area = ? AND (lane, to_ms) > (?, ?)"
+        far = f"SELECT lane, to_ms {after} ORDER BY lane, to_ms LIMIT 1 OFFSET ?"
+        query = f"""SELECT {COLUMNS} {after} AND (lane, to_ms) <= (?, ?) AND to_ms > ?
+            AND from_ms < ? ORDER BY lane, to_ms LIMIT ?"""
         claims, last, state = list[Claim](), (-1, 0), (self._cuts, self.incarnation)
         while True:
             with self._using() as db:
-                rows = _checked(db.execute(query, (area, *last, ROWS_A_STEP)))
-            claims += (row[2:5] for row in rows if row[4] > span[0] and row[3] < span[1])
-            if len(rows) < ROWS_A_STEP:
+                until = db.execute(far, (area, *last, PASSED_A_STEP * ROWS_A_STEP)).fetchone()
+                bounds = *last, *(until or (ALL_TIME[1], 0))
+                rows = _checked(db.execute(query, (area, *bounds, *span, ROWS_A_STEP)))
+            claims += (row[2:5] for row in rows)
+            if (last := (rows[-1][2], rows[-1][4]) if len(rows) == ROWS_A_STEP else until) is None:
                 return claims
-            last = rows[-1][2], rows[-1][4]
             await asyncio.sleep(0)
             if state != (state := (self._cuts, self.incarnation)):
                 claims, last = [], (-1, 0)
@@ -151,7 +176,7 @@ class Promises:
             (until,) = db.execute(query, (after_change, ROWS_A_STEP - 1)).fetchone() or (0,)
             query = f"SELECT {COLUMNS} FROM promises WHERE change BETWEEN ? AND ? AND from_ms < ?"
             rows = _checked(db.execute(query, (after_change + 1, until or ALL_TIME[1], before_ms)))
-            kept, cuts = cache(kept), self._cuts
+            kept = cache(kept)
             for change, area, lane, start, end, _ in rows:
                 if (parts := common([(start, end)], kept(area))) != [(start, end)]:
                     db.execute("DELETE FROM promises WHERE change = ?", (change,))
@@ -159,28 +184,39 @@ class Promises:
                         db.execute(INSERT, (*row, _crc(row)))
                     self._note_change([(area, lane, start, end)], [(area, lane, *p) for p in parts])
                     self._cuts += 1
-        if cuts != self._cuts:
-            self._forget_what_was_read()
+                    self._latest.pop((area, lane), None)
+                    if area in self._counted:
+                        self._rows[area, lane == AREA_LANE] += len(parts) - 1
         return int(until)
 
     def verify(self) -> None:
         with self._using() as db:
-            if db.execute("PRAGMA integrity_check(1)").fetchone() != (b"ok",):
-                raise ValueError("its index does not match its rows")
-            rows = db.execute(f"SELECT {COLUMNS} FROM promises")
-            while _checked(rows.fetchmany(1000)):
-                pass
+            _verify(db)
 
-    def _merge(self, db: sqlite3.Connection, area: int, lane: int, start: int, end: int) -> None:
+    async def verify_aside(self) -> None:
+        """Liars can make the rows millions, so a worker looks first unless they are few."""
+        with self._using() as db:
+            query = "SELECT 1 FROM promises LIMIT 1 OFFSET ?"
+            are_many = db.execute(query, (PASSED_A_STEP * ROWS_A_STEP,)).fetchone()
+        with contextlib.closing(Workers()) as workers, contextlib.suppress(Overrun):
+            if not (are_many and await workers.call(0, partial(_is_sound, self._path), VERIFY_S)):
+                self.verify()
+
+    def _merge(self, db: sqlite3.Connection, row: Row, most_rows: int) -> tuple[int, int]:
+        """Joins it with so many rows at most. Gives how far that got, and the rows that it saved."""
+        area, lane, start, end = row
         latest = self._latest.get((area, lane))
         if latest and latest[3] <= start <= latest[4]:  # nearly every promise, so it is not read
             touching, is_latest = [latest], True
         else:
-            touching, is_latest = _touching(db, area, lane, (start, end))
+            touching, is_latest = _touching(db, area, lane, (start, end), most_rows)
+        if len(touching) == most_rows:
+            end = min(end, touching[-1][4])
+        done = end, max(0, len(touching) - 1)
         if touching and touching[0][3] <= start and end <= touching[0][4]:
-            return
+            return done
         if len(touching) != 1 and not self._count(db, (area, lane, start, end), 1 - len(touching)):
-            return
+            return done
         if touching:
             start, end = min(start, touching[0][3]), max(end, touching[-1][4])
         db.executemany("DELETE FROM promises WHERE change = ?", (row[:1] for row in touching))
@@ -191,6 +227,7 @@ class Promises:
             self._latest.clear()
         if is_latest and added.lastrowid:
             self._latest[area, lane] = added.lastrowid, *row
+        return done
 
     def _count(self, db: sqlite3.Connection, row: Row, more_rows: int) -> bool:
         """False for a new row of an area that fragments its ranges to fill the disk."""
@@ -271,14 +308,33 @@ def rows_in(path: Path) -> list[Row] | None:
             raise
 
 
+def _verify(db: sqlite3.Connection) -> None:
+    if db.execute("PRAGMA integrity_check(1)").fetchone() != (b"ok",):
+        raise ValueError("its index does not match its rows")
+    rows = db.execute(f"SELECT {COLUMNS} FROM promises")
+    while _checked(rows.fetchmany(1000)):
+        pass
+
+
+def _is_sound(path: Path) -> bool:
+    with (
+        contextlib.suppress(sqlite3.Error, TypeError, ValueError),
+        contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as db,
+    ):
+        db.text_factory = bytes
+        _verify(db)
+        return True
+    return False
+
+
 def _touching(
-    db: sqlite3.Connection, area: int, lane: int, span: Span
+    db: sqlite3.Connection, area: int, lane: int, span: Span, most_rows: int
 ) -> tuple[list[StoredRow], bool]:
     """The lane's rows that the span overlaps or adjoins, and whether none lies beyond it."""
     touching: list[StoredRow] = []
     query = f"SELECT {COLUMNS} FROM promises WHERE area = ? AND lane = ? AND to_ms >= ?"
     for row in db.execute(f"{query} ORDER BY to_ms", (area, lane, span[0])):
-        if _checked([row])[0][3] > span[1]:
+        if _checked([row])[0][3] > span[1] or len(touching) == most_rows:
             return touching, False
         touching.append(row[:5])
     return touching, True

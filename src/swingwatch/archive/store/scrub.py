@@ -38,7 +38,7 @@ class Scrubber:
     async def scrub(self, paced: bool = True) -> None:
         """Least recently scrubbed first, so that restarts cannot keep a file from its turn."""
         with _logged():
-            self._disk.promises.verify()
+            await self._disk.promises.verify_aside()
         for slot in sorted(self._samples.slots, key=self._scrubbed_s):
             with _logged():
                 await self._scrub_slot(slot, paced)

@@ -8,7 +8,7 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 
 1. Every field that an area can send has a row in the tables below. `tests/liars/test_stated_bounds.py` fails if one has none.
 2. Work is charged to the area that causes it. A request is counted before it is served. A job is charged its whole time limit first, and gets back what it does not use.
-3. No node unpacks another node's batch in the thread that keeps its deadlines or acknowledges samples. That work runs in a **worker**: a process that the kernel ends when the job has used its processor time (`system/workers.py`). One area's error ends only its own part.
+3. No node unpacks another node's batch in the thread that keeps its deadlines or acknowledges samples. That work runs in a **worker**: a process that the kernel ends when the job has used its processor time (`system/workers.py`). A job may give 64 MiB at once. One area's error ends only its own part.
 4. Work on a store's own database cannot move to another process, so it is done in steps of 2,000 rows or one batch.
 
 ## Links
@@ -60,7 +60,7 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 | Type | Fields | Who loops over them | The most work |
 |---|---|---|---|
 | `Put` | `blob`, `id`, `clock_ms` | `verify`, and the disk | One checksum of 4 MiB, within the area's share of the disk |
-| `Promise` | `area`, `claims`, `id` | `Promises.add`, `expire` and `within`, and every other store | 1,024 claims. An area keeps 80,000 short ranges for each day of retention, and one day more. Listing and expiring them goes in steps. |
+| `Promise` | `area`, `claims`, `id` | `Promises.add`, `expire` and `within`, and every other store | 1,024 claims. An area keeps 80,000 short ranges for each day of retention, and one day more. They are listed and expired in steps, a claim joins 250 in a step, and a worker verifies them. |
 | `Find` | `area`, `span`, `id`, `after` | `Slots.find` | 256 names, and 1 ms of the store's time in a second |
 | `Find` | `for_successor` | `left_by` | 16,384 ranges and 192 batches, one batch in a step. One question at a time, and 2 ms in a second. |
 | `Fetch` | `names`, `id` | `Slots.get_some` | 4,096 names, and a reply that stops at 1 MiB |
@@ -71,12 +71,12 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 | Type | Fields | Who loops over them | The most work |
 |---|---|---|---|
 | `_Body` | `half`, `start_ms`, `end_ms`, `claims`, `spared_bytes` | Stores and readers | 1,024 claims within 300 s |
-| `_Body` | `compressed` | `unpack` | 16 MiB, and 30 s. Beyond either, the batch counts as damaged. |
+| `_Body` | `compressed` | `unpack` | 16 MiB, and 30 s each for its frames and its layouts. Beyond that, the batch counts as damaged. |
 | `Contents` | `runs`, `marks`, `rulings`, `echoes` | `PageReader` | A minute's batches get 8 GiB or 120 s. After half of that, they are read in the order in which they were stored. |
 | `RawRun` | `configuration` | `layout_of` | A map of 4 MiB and 32,767 rows, within the batch's 30 s |
 | `RawRun` | `stream`, `arrival_s`, `frames`, `times_s`, `quarantined`, `doubts`, `stretch`, `by_standby` | `Sorter`, `SampleBuffer`, and the writers of files | The job's time limit. Times must be finite. |
 | `Ruling` | `stretch`, `seconds`, `configuration`, `doubts`, `is_final`, `arrival_s` | `ruled`, `layout_of` | As for a run |
-| `Echo` | `source`, `stream`, `first_s`, `last_s`, `arrival_s` | `Sources` | 64 MiB of sources and 16 MiB of frames for one batch |
+| `Echo` | `source`, `stream`, `first_s`, `last_s`, `arrival_s` | `Sources` | 64 MiB of sources and 16 MiB of frames for one batch. Only the layouts of the echoed frames are read. |
 | `Mark` | `window_end`, `version`, `arrival_cutoff_s`, `estimator`, `fit_age_s`, `was_quiet`, `fit_ahead_s`, `traces` | `audit` | One mark for each window, with two traces at most |
 | `Traces` | `newest`, `pieces`, `sums`, `tails_until_s` | `audit` | 70 minutes of pieces |
 
@@ -122,14 +122,14 @@ These are from one run each, on three cores of a busy machine, with 2,000 PMUs o
 - The first limit on waveforms was 0.2 s for each second. The area above needs 1.7 s.
 - Only 64 layouts were kept, so an area of 100 streams found none of them, and needed 2.5 s for each round of its streams. Any time limit would have refused it. Now 256 are kept.
 - A survey first began an area's looks again when it got more time. Several large areas could then all fail, though their work fitted in the total.
+- At first a source of echoes was damaged if any of its layouts was slow. A lying half could then have had frames echoed while the worker knew its layouts, and made them unreadable for everyone else.
 - The worker made a comparison a little slower. That showed that new batches could push a backlog's batch out of memory before its comparison ended, for ever.
 
 ## What is still open
 
 These are from the code. None has been shown on a cluster.
 
-- One claim can join all of an area's ranges in a single step, and a query for the newest ones passes over them all. That grows with the retention: a liar has 160,000 rows with one day, and 1.7 million with twenty. With twenty, its list of ranges can also outgrow a reply.
-- Every store copies all those rows again when another restarts, 5,000 at a time.
+- A liar can have 160,000 ranges with one day of retention, and 1.7 million with twenty. A successor's question passes over them all in one step. A store that starts reads them all once, and every other store copies them again, 5,000 at a time.
 - If its `pmus` are not given, a liar counts as the largest area. It can then delay an event's report by 4 s for each second that the report shows.
 - A command that reads all areas can lose two minutes or more to each liar for each minute of samples.
 - Handshakes are shared by address, so areas on one machine share a turn.

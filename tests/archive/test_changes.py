@@ -91,7 +91,8 @@ async def test_op37_a_store_whose_writes_fail_is_not_healthy(rig, monkeypatch, f
     await asyncio.sleep(0.3)  # it has copied up to the tips of the last poll that it will save
     with monkeypatch.context() as broken:
         for part in failing:
-            broken.setattr(getattr(rig.stores[name := rig.homes()[0]].disk, part), "add", read_only)
+            own = getattr(rig.stores[name := rig.homes()[0]].disk, part)
+            broken.setattr(own, "_writing" if part == "promises" else "add", read_only)
         await rig.store(2, 4)
         await eventually(lambda: has([f"{name} has not caught up"]), 5)
     await eventually(lambda: has([]))

@@ -11,12 +11,14 @@ import pytest
 from msgspec.structs import replace
 from support import pmu
 from support.archive import eventually, open_rig
-from support.costly import sealed, slow_batch
+from support.costly import sealed, slow_batch, slow_ruling
 
 from swingwatch.archive import batch as batches
 from swingwatch.archive import comparer, messages, reader
-from swingwatch.archive.batch import Contents, DamagedBatch, make_batch, unpack
+from swingwatch.archive.batch import Contents, DamagedBatch, Echo, make_batch, unpack
+from swingwatch.archive.echoes import shortened
 from swingwatch.archive.errors import TooCostly
+from swingwatch.archive.packing import packed
 from swingwatch.archive.readers import Readers, acknowledged_by
 from swingwatch.archive.spans import ALL_TIME, by_lane, merged, without
 from swingwatch.archive.store import promises, referee, untold
@@ -99,6 +101,30 @@ async def test_ny3_slow_batches_bury_nothing_that_was_stored_before(rig, monkeyp
     assert len(unpacked) < 15
 
 
+@pytest.mark.slow
+async def test_a_slow_layout_beside_echoed_frames_costs_the_honest_half_nothing(rig, monkeypatch):
+    monkeypatch.setattr(batches, "LONGEST_READ_S", 0.5)
+    span, ruling = (1000 * rig.origin_s - 1, 1000 * rig.origin_s + 5000), slow_ruling(rig.origin_s)
+    await put(rig, source := sealed(FIRST, span, [[packed(rig.run_of(0, 5))], [], [ruling]]))
+    echo = Echo(source.name, rig.run_of(0, 5).stream, rig.origin_s, rig.origin_s + 5, 0.0)
+    await put(rig, make_batch(STANDBY, *span, [(0, *span)], Contents([], [], [], [echo])))
+    assert await rig.replayed(0, 5, side="standby") == rig.frames(0, 5)
+
+
+async def test_frames_that_the_other_half_has_cut_in_the_wrong_places_are_not_echoed():
+    config = pmu.configuration()
+    run = pmu.run_of(config, pmu.frames(config, 0, 1, 100))
+    size = len(run.frames) // 30
+    one = replace(run, frames=run.frames[: size + 29], times_s=run.times_s[:1])
+    rest = replace(run, frames=run.frames[size + 29 :], times_s=run.times_s[1:])
+    own, other = (
+        make_batch(half, 99_000, 102_000, [], Contents(runs, []))
+        for half, runs in ((STANDBY, [run]), (FIRST, [one, rest]))
+    )
+    (blob,) = [each async for each in shortened([own], [other])]
+    assert not unpack(batches.verify(blob)).echoes
+
+
 def test_ny3_a_map_with_more_rows_than_a_frame_has_channels_is_not_read():
     with pytest.raises(DamagedBatch, match="more rows"):
         unpack(slow_batch(0, 1, 2, rows=400_000))
@@ -179,7 +205,7 @@ async def test_many_ranges_are_listed_and_expired_a_step_at_a_time(tmp_path, mon
     monkeypatch.setattr(promises, "ROWS_A_STEP", 10)
     rows = [(0, n % 3, 10 * n, 10 * n + 5) for n in range(95)]
     (kept := Promises(tmp_path / "promises", 86_400)).add(rows)
-    assert not kept.has_few(0, ALL_TIME) and kept.has_few(0, (900, 999))
+    assert not kept.has_few(0) and kept.has_few(1)
     listing = asyncio.create_task(kept.within_in_steps(0, (20, 900)))
     await asyncio.sleep(0)
     assert not listing.done()

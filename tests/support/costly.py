@@ -24,6 +24,9 @@ def sealed(half, span_ms, contents, claims=()):
     return verify(b"\1" + hashlib.sha256(body).digest()[:16] + body)
 
 
+def slow_ruling(at_s, rows=30_000):
+    return Ruling(1, (at_s, at_s), slow_configuration(rows), b"", True)
+
+
 def slow_batch(half, from_s, to_s, rows=30_000):
-    ruling = Ruling(1, (from_s, from_s), slow_configuration(rows), b"", True)
-    return sealed(half, (1000 * from_s, 1000 * to_s), [[], [], [ruling]])
+    return sealed(half, (1000 * from_s, 1000 * to_s), [[], [], [slow_ruling(from_s, rows)]])

@@ -13,7 +13,7 @@ from support.archive import eventually
 
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.system.time_limit import OutOfTime, time_limit
-from swingwatch.system.workers import Overrun, Workers
+from swingwatch.system.workers import MOST_RESULT_BYTES, Overrun, Workers
 
 pytestmark = pytest.mark.slow
 
@@ -30,6 +30,11 @@ async def test_a_job_that_overruns_is_ended_and_charged_and_the_next_one_runs(wo
     first = await workers.call(2, os.getpid, 30)
     assert first == await workers.call(2, os.getpid, 30) != os.getpid()
     assert workers.used_s[1] == 0.2 and workers.used_s[2] < 30
+
+
+async def test_a_result_that_would_hold_up_the_caller_is_not_sent(workers):
+    with pytest.raises(Overrun):
+        await workers.call(1, partial(bytes, MOST_RESULT_BYTES), 30)
 
 
 async def test_a_jobs_error_and_log_reach_the_caller(workers, caplog):

@@ -212,23 +212,41 @@ def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
 
 def unpack(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
     """As `contents_of`, for a batch that another node wrote."""
-    try:
-        with time_limit(LONGEST_READ_S), damage_if_unreadable():
-            contents = contents_of(batch, most_bytes)
-            entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
-            sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}
-    except OutOfTime:
-        raise DamagedBatch("it takes too long to read") from None
+    check_layouts(contents := unpack_without_layouts(batch, most_bytes))
+    return contents
+
+
+def unpack_without_layouts(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
+    """For the source of an echo. Its other layouts must not matter, however slow they are, or a
+    lying half could spoil the frames that the honest one has echoed."""
+    with _damage_if_slow():
+        contents = contents_of(batch, most_bytes)
     by_standby = is_standby(batch.name.half)
     sign = -1 if by_standby else 1  # so that neither half can rule on the other's frames
     for run in contents.runs:
-        if run.configuration and len(run.frames) != sizes[run.configuration] * len(run.times_s):
-            raise DamagedBatch("its frames do not fit their configuration")
         run.by_standby, run.stretch = by_standby, sign * abs(run.stretch)
     contents.rulings = [
         replace(each, stretch=sign * abs(each.stretch)) for each in contents.rulings if each.stretch
     ]
     return contents
+
+
+def check_layouts(contents: Contents) -> None:
+    entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
+    with _damage_if_slow(), damage_if_unreadable():
+        sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}
+    for run in contents.runs:
+        if run.configuration and len(run.frames) != sizes[run.configuration] * len(run.times_s):
+            raise DamagedBatch("its frames do not fit their configuration")
+
+
+@contextmanager
+def _damage_if_slow() -> Iterator[None]:
+    try:
+        with time_limit(LONGEST_READ_S):
+            yield
+    except OutOfTime:
+        raise DamagedBatch("it takes too long to read") from None
 
 
 def memory_bytes(contents: Contents) -> int:

@@ -21,7 +21,7 @@ from swingwatch.archive.batch import (
     contents_of,
     make_batch,
     memory_bytes,
-    unpack,
+    unpack_without_layouts,
 )
 from swingwatch.archive.spans import Span, claims_within, merged, without
 from swingwatch.phasor.codec.data import CLOCK_CODE, TIME_QUALITY_AT, layout_of
@@ -50,7 +50,7 @@ class Sources:
 
     def add(self, batch: Batch) -> None:
         try:
-            contents = unpack(batch)
+            contents = unpack_without_layouts(batch)
         except DamagedBatch:
             self.read_bytes += MAX_CONTENT_BYTES
             return
@@ -153,6 +153,7 @@ def _are_same(run: RawRun, parts: list[RawRun]) -> bool:
     return (
         run.times_s == [time_s for part in parts for time_s in part.times_s]
         and run.frames == b"".join(part.frames for part in parts)
+        and all(len(p.frames) * len(run.times_s) == len(run.frames) * len(p.times_s) for p in parts)
         and all(_read_alike(run.configuration, part.configuration) for part in parts)
     )
 

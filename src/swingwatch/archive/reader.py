@@ -6,7 +6,8 @@ import logging
 import math
 import time
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import AsyncGenerator, Callable, Iterable
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
@@ -18,8 +19,9 @@ from swingwatch.archive.batch import (
     Contents,
     DamagedBatch,
     Echo,
+    check_layouts,
     memory_bytes,
-    unpack,
+    unpack_without_layouts,
 )
 from swingwatch.archive.copies import Copies
 from swingwatch.archive.echoes import Sources, differing, gist, span_of
@@ -93,10 +95,12 @@ class PageReader:
         try:
             own = self._recall(batch.name) or self._unpack_anew(batch)
             echoed, lost = await self._echoed(own.echoes, ~batch.name.half)
+            with self._timed():
+                check_layouts(contents := replace(own, runs=own.runs + echoed))
         except DamagedBatch as error:
             self._note_bad(batch.name, error)
             return
-        self._part.extend(contents := replace(own, runs=own.runs + echoed))
+        self._part.extend(contents)
         self._part_bytes += memory_bytes(contents)
         self.claims += (
             claims_within(batch.claims, without([ALL_TIME], lost)) if lost else batch.claims
@@ -114,13 +118,19 @@ class PageReader:
         self._unpacked.move_to_end(name)
         return self._unpacked[name][0]
 
-    def _unpack_anew(self, batch: Batch) -> Contents:
-        started_s, size_bytes = time.thread_time(), 0
+    @contextmanager
+    def _timed(self) -> Iterator[None]:
+        """A small batch can be slow to read."""
+        started_s = time.thread_time()
         try:
-            size_bytes = memory_bytes(contents := unpack(batch))
-        finally:  # a small batch can hold layouts that are slow to read
-            taken_s = time.thread_time() - started_s
-            self._page_bytes += max(size_bytes, round(PAGE_BYTES * taken_s / PAGE_S))
+            yield
+        finally:
+            self._page_bytes += round(PAGE_BYTES * (time.thread_time() - started_s) / PAGE_S)
+
+    def _unpack_anew(self, batch: Batch) -> Contents:
+        with self._timed():
+            contents = unpack_without_layouts(batch)
+        self._page_bytes += (size_bytes := memory_bytes(contents))
         self._has_echoes |= bool(contents.echoes)
         if self._has_echoes:
             self._unpacked[batch.name] = contents, size_bytes

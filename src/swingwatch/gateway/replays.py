@@ -1,6 +1,6 @@
 """The downloads of raw samples. Worker processes make them, and the gateway passes the bytes on."""
 
-from collections.abc import AsyncGenerator, Callable, Iterable
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator
 from contextlib import aclosing
 from functools import partial
 
@@ -15,7 +15,8 @@ from swingwatch.phasor.export import Piece
 # Of the processor's time, for one area: for a download, and for each second of its span. A table of
 # 2,000 PMUs takes a few seconds for each.
 DOWNLOAD_S = (600.0, 10.0)
-PASSED_BYTES = 1 << 16  # at least, at once. An area could otherwise wake the gateway for each frame
+# At once, at least and at most. An area could otherwise wake the gateway for each frame.
+PASSED_BYTES = (1 << 16, 1 << 20)
 
 Span = tuple[float, float]
 Noted = tuple[list[str], list[str]]  # the streams whose layout is in doubt, and the remarks
@@ -77,14 +78,19 @@ async def _checked_export(
     with closed_aside(spool.close):
         chunks = stream_export(archive, area, *span, kind, spool, quarantined, side)
         async with aclosing(chunks):
-            yield await anext(chunks, b"")  # at once, since the headers wait for it
-            gathered = bytearray()
+            gathered, least_bytes = bytearray(), 0  # the headers wait for the first
             async for chunk in chunks:
                 gathered += chunk
-                if len(gathered) >= PASSED_BYTES:
-                    yield bytes(gathered)
-                    gathered.clear()
+                for part in _taken(gathered, least_bytes):
+                    yield part
+                least_bytes = PASSED_BYTES[0]
             yield bytes(gathered)
+
+
+def _taken(gathered: bytearray, least_bytes: int) -> Iterator[bytes]:
+    while gathered and len(gathered) >= least_bytes:
+        yield bytes(gathered[: PASSED_BYTES[1]])
+        del gathered[: PASSED_BYTES[1]]
 
 
 async def _files(
@@ -94,12 +100,13 @@ async def _files(
     with closed_aside(spool.close):
         async with aclosing(files_of(archive, area, *span, kind, spool)) as results:
             async for result in results:
-                is_more = not isinstance(result, Ending) and result[0] == name
-                if name and (not is_more or len(gathered) >= PASSED_BYTES):
+                if name and (isinstance(result, Ending) or result[0] != name):
                     yield name, bytes(gathered)
                     gathered.clear()
                 if isinstance(result, Ending):
                     yield result
-                else:
-                    name = result[0]
-                    gathered += result[1]
+                    continue
+                name = result[0]
+                gathered += result[1]
+                for part in _taken(gathered, PASSED_BYTES[0]):
+                    yield name, part

@@ -27,6 +27,7 @@ from swingwatch.system.linux import die_with
 
 IDLE_S = 120.0  # after which a process that has had no job ends
 SIZE_BYTES = 8
+MOST_RESULT_BYTES = 64 << 20  # since the caller's own thread unpickles it
 MOST_LOGGED = 100  # lines of a job's log that go with each of its results
 ENDING_S = 0.005  # between looks at a process that has closed its socket
 
@@ -36,7 +37,7 @@ Kind = Literal["result", "done", "error"]
 
 
 class Overrun(Exception):
-    """The job needed more of the processor's time than it was given."""
+    """The job needed more of the processor's time than it was given, or gave too much at once."""
 
 
 class Workers:
@@ -181,7 +182,9 @@ async def _do_jobs() -> None:
 
     async def answer(kind: Kind, content: object) -> None:
         left_s = until_s - time.process_time()
-        await _send(writer, pickle.dumps((kind, content, left_s, lines.take())))
+        if len(pickled := pickle.dumps((kind, content, left_s, lines.take()))) > MOST_RESULT_BYTES:
+            os.kill(os.getpid(), signal.SIGPROF)
+        await _send(writer, pickled)
 
     while True:
         limit_s, pickled = pickle.loads(await _receive(reader))

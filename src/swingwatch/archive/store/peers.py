@@ -160,7 +160,7 @@ class StorePeers:
             try:
                 self._disk.backlogs.merge(reply.backlogs)
                 self._disk.backlogs.save()
-                self._disk.promises.add(self._disk.kept_parts(reply.promises))
+                await self._disk.promises.add_in_steps(self._disk.kept_parts(reply.promises))
             except OSError as error:
                 if not peer.is_unsaved:
                     log.error("cannot save the ranges that %s sent: %s", peer.node.name, error)

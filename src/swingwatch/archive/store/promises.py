@@ -134,11 +134,11 @@ class Promises:
             if state != (state := (self._cuts, self.incarnation)):
                 claims, last = [], (-1, 0)
 
-    def has_few(self, area: int, span: Span) -> bool:
+    def has_few(self, area: int) -> bool:
         """Whether `within` is brief."""
         with self._using() as db:
-            query = "SELECT 1 FROM promises WHERE area = ? AND to_ms > ? LIMIT 1 OFFSET ?"
-            return db.execute(query, (area, span[0], ROWS_A_STEP)).fetchone() is None
+            query = "SELECT 1 FROM promises WHERE area = ? LIMIT 1 OFFSET ?"
+            return db.execute(query, (area, ROWS_A_STEP)).fetchone() is None
 
     def newest(self, area: int, of_standby: bool, before_ms: int, limit: int) -> list[Claim]:
         """The last to end of one half's ranges that began before that time, the newest last."""
@@ -203,7 +203,7 @@ class Promises:
                 self.verify()
 
     def _merge(self, db: sqlite3.Connection, row: Row, most_rows: int) -> tuple[int, int]:
-        """Joins it with so many rows at most. Gives how far that got, and the rows that it saved."""
+        """Joins it with so many rows at most. Gives how far it got, and the rows that it saved."""
         area, lane, start, end = row
         latest = self._latest.get((area, lane))
         if latest and latest[3] <= start <= latest[4]:  # nearly every promise, so it is not read

@@ -206,7 +206,7 @@ class Store:
             case messages.Promise():
                 return self._promise(link, request)
             case messages.Describe():
-                if not disk.promises.has_few(request.area, request.span):
+                if not disk.promises.has_few(request.area):
                     self._in_steps(link, request, partial(self._describe_much, request))
                     return None
                 return self._describe(request, disk.promises.within(request.area, request.span))

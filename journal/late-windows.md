@@ -39,6 +39,8 @@ The generators are in `tests/gateway/alarms/`: `story` and `attacked` in `test_l
 | 400 honest areas tell a tone | 28 and 71 ms | 57 and 109 ms |
 | 1,000 tell a tone and its harmonic | 165 and 855 ms | 99 and 543 ms |
 
+100 liars who each told a new swing at a new time and frequency kept 6,900 unconfirmed swings open, and the median record took 398 ms after 15 minutes. The tracker now keeps the newest 500 open, and the same run takes 186 ms.
+
 ## Wrong guesses
 
 - The first version decided what had been told by adding up the stored windows. A liar could then confirm three windows late and two on time, which raised no alarm but added up to one.
@@ -49,6 +51,6 @@ The generators are in `tests/gateway/alarms/`: `story` and `attacked` in `test_l
 
 - A confirmation can wait. With 400 witnesses, a record confirms two windows. Under attack, an honest area has one part in f + 1 of the budget.
 - An area has room for 450 warnings and 500 due windows. A witness that comes after more than that confirms only the windows that are still kept.
-- A late report brings no fit. So a late event's size can exceed the prompt one's, and two healthy ringdowns within 20 s are one event. A periodic load's large harmonics still get an alarm each (NJ16).
+- A late report brings no fit. So a late event's size can exceed the prompt one's, and two healthy ringdowns within 20 s are one event. A periodic load's harmonics share its alarm, as on time, unless one of them is told first. That is what remains of [NJ16](bugs/nj16-late-reports-give-other-events.md).
 - An entry with no windows still counts at its peak ([ZR1](bugs/zr1-earlier-swing-takes-its-peak.md)).
 - The test for a harmonic still has a late form of its own, since the prompt one weighs 19 windows for each witness.

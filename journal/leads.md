@@ -18,7 +18,9 @@ Most of these were seen on 0.8.0 or before, and have not been tried since.
 - A tone that began 2 s after a fault gave a confirmed `poorly_damped` event for a healthy mode of 6%.
 - Two windows left out an answerable mode of 6.9%, and did not withhold it either.
 - A harmonic that lay on a mode got its own alert.
-- On 3 of 10 healthy grids with a burst, faulty areas gave a passing confirmed alarm that the honest areas alone did not.
+- On 3 of 10 healthy grids with a burst, faulty areas gave a passing confirmed alarm that the honest areas alone did not (NJ38).
+  On 40 new such grids of 10 areas, a liar that echoed the honest areas' gravest swings added a confirmed alarm on 3, compared with ten honest areas, and raised one's level on 1. In the two that were traced, one honest area had warned with sure odds. So P7 held, and the liar only made one area's word a confirmed one. A liar that lowered its votes by 8 points raised no alert of `low_votes_pct` on any.
+- A tone of 2.43 Hz and 30 mHz lasted 29 s in an area that was cut off, and was listed only as `oscillating` (NJ22). It did not recur: such tones of 30 and 85 mHz raised a lone area's alarm in 80 of 80 simulated cases. In a simulated cluster, an area that was cut off or paused for all of it reported it as `sustained`.
 - After a restart of `up` with no faulty area, one area was shown as recently excluded, and one unconfirmed alarm rose (GC9). It did not recur in 95 further starts and gaps.
 - In the replay of ISO New England's event, the shape panel puts Sub 2 against the other areas just after the emergency, and with them 8 s later.
 - The cases of JE43 and JE48, which passed on 0.8.0, [show again](check-of-0.9.0.md#the-old-bugs-cases) on some grids.

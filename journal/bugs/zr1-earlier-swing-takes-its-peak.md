@@ -5,6 +5,8 @@
 **What is left cannot be known.** An area of 0.8.0 sends the same entry for a swing that was at its peak for three windows, and for one that stayed there. The second needs an emergency (P6), so both get one, and its text says that only the peak is known.
 Letting the alarm of its own time stand for it would hide the second case, since the late areas may be those in which it was largest. The rest of this file describes the earlier design.
 
+An area that owes over 500 entries also keeps only peaks. Warnings have 500 of their own, which is about four hours of swinging, so healthy swings do not use up their room (`test_zr1_…` in `tests/protocol/test_owed.py`).
+
 **Found by** the model that checked clients' requests against every promise.
 
 **How it shows.** In a cluster of 20 areas with no liars, two short circuits struck during a tone of 9 mHz. Its alarm was an alert throughout. Six areas were cut off for 690 s, and on their return two confirmed "Earlier swing" emergencies rose for that tone, at 36 mHz. One rose on a second grid, and release 0.7.0 raised three. After a cut of 95 s, none rose.

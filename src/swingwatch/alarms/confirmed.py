@@ -81,7 +81,8 @@ def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
     found = [each for each in evidence.earlier(confirmed=True) if each.holds]
     up = [alarm for alarm in book.active() if alarm.confirmed and alarm.earlier_ends]
     present = [a for a in (*book.active(), *book.lately_cleared) if a.confirmed and a not in up]
-    unsupported = list(up)
+    calls: dict[str, Call] = {}
+    tones = {alarm.id: list[Statement]() for alarm in up}
     for each in sorted(found, key=lambda each: (each.raises, each.size.scale), reverse=True):
         ends, hz = each.earlier_ends or (0, 0), each.sighting.frequency_hz
         if all(Shelf(book, evidence, end).silences(hz, each.size) for end in ends):
@@ -92,14 +93,24 @@ def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         own = (a for a in up if a.is_about(each.kind, hz) and is_same_time(a.earlier_ends, ends))
         if (alarm := next(own, None)) is None:
             as_high = (Cover(a, evidence) for a in present if a.rank >= each.raises)
-            if each.raises and not any(cover.tells_earlier(each) for cover in as_high):
+            if not each.raises or any(cover.tells_earlier(each) for cover in as_high):
+                continue
+            sharing = (
+                a for a in up if harmonics.is_one_earlier_load(said, each.raises, a, evidence)
+            )
+            if (load := next(sharing, None)) is None:
                 yield _rise(said, each.raises, evidence, book)
                 return
-        elif alarm in unsupported:
-            unsupported.remove(alarm)
+            if not any(same_swing(hz, tone.frequency_hz or 0) for tone in tones[load.id]):
+                tones[load.id].append(said)
+        elif alarm.id not in calls:
             has_grown = exceeds(each.size, alarm.size, DISPUTED_FACTOR, evidence.settings)
-            yield Call(alarm, said, max(each.raises, alarm.rank), is_urgent=has_grown)
-    yield from (ending(alarm, "cleared") for alarm in unsupported)
+            calls[alarm.id] = Call(alarm, said, max(each.raises, alarm.rank), is_urgent=has_grown)
+    for alarm in up:
+        if call := calls.get(alarm.id) or (tones[alarm.id] and Call(alarm, alarm, alarm.rank)):
+            yield _with_harmonics(call, tones[alarm.id])
+        else:
+            yield ending(alarm, "cleared")
 
 
 def _still_unheard(

@@ -42,9 +42,11 @@ class Cover:
             return said.kind == "split" and area in said.areas
         if said.terminal:
             return area in said.areas and not is_growing and self._is_terminals(hz, size)
-        if not is_growing and any(same_swing(hz, each) for each in said.harmonics_hz):
+        if said.earlier_ends:
+            return False
+        if not is_growing and self._lists(hz):
             return not self._dwarfs(size, self._confirmed_at(hz, end or self._evidence.now))
-        if said.earlier_ends or not is_beside(said, hz) or (is_growing and not self._tells_growth):
+        if not is_beside(said, hz) or (is_growing and not self._tells_growth):
             return False
         # A reading beside it is a rough one of its swing, if a model or this area has placed that.
         is_placed = said.kind == "low_damping" or self._is_tone
@@ -74,13 +76,21 @@ class Cover:
         """It must be of the claim's own time."""
         said, hz, size = self._said, claim.sighting.frequency_hz, claim.size
         if said.earlier_ends:
-            is_own = same_swing(self.hz, hz) and is_same_time(said.earlier_ends, claim.earlier_ends)
-            return is_own and not self._dwarfs(size, said.size)
+            if not is_same_time(said.earlier_ends, claim.earlier_ends):
+                return False
+            if self._lists(hz) and claim.kind != "growing" and not claim.sighting.confirmed:
+                sure = (f for f in self._evidence.earlier(confirmed=True) if same_place(f.hz, hz))
+                then = (f.size for f in sure if is_same_time(f.earlier_ends, claim.earlier_ends))
+                return not self._dwarfs(size, largest(then))
+            return same_swing(self.hz, hz) and not self._dwarfs(size, said.size)
         return isinstance(said, Alarm) and all(
             said.raised_at - HOLD_S <= end <= (said.ended_at or end)
             and self.tells(claim.area, hz, size, claim.kind == "growing", end)
             for end in claim.earlier_ends or ()
         )
+
+    def _lists(self, hz: float) -> bool:
+        return any(same_swing(hz, each) for each in self._said.harmonics_hz)
 
     def _is_terminals(self, hz: float, size: Size) -> bool:
         """A terminal's alarm tells the MW of its own tones, and nothing of the grid's frequency or

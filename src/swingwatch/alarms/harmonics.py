@@ -10,10 +10,11 @@ from math import gcd
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, Statement
+from swingwatch.alarms.cover import is_same_time
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import RINGS_ON_S
 from swingwatch.alarms.grounds import Ground
-from swingwatch.alarms.rules import ALERT, is_noticeable, settings_at
+from swingwatch.alarms.rules import ALERT, Level, is_noticeable, settings_at
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.words import size_words
 from swingwatch.signals.swing import same_swing
@@ -32,10 +33,24 @@ def is_one_load(ground: Ground, alarm: Alarm, evidence: Evidence) -> bool:
     said = ground.said
     if is_cause_of(ground, alarm):
         return _are_one_load(said, alarm, evidence, _share_for(ground))
-    is_alert = said.kind in HARMONIC_KINDS and ground.raises == ALERT
+    may_share = _may_share(said, ground.raises, alarm)
+    return may_share and _are_one_load(alarm, said, evidence, _share_for(ground))
+
+
+def is_one_earlier_load(said: Statement, level: Level, alarm: Alarm, evidence: Evidence) -> bool:
+    """The same, for a swing that was reported too late for its own windows."""
+    ends, own_ends = said.earlier_ends, alarm.earlier_ends
+    if not (ends and own_ends and is_same_time(ends, own_ends) and _may_share(said, level, alarm)):
+        return False
+    then = (f for f in evidence.earlier(confirmed=True) if is_same_time(f.earlier_ends, ends))
+    swings_hz = {alarm.frequency_hz or 0.0, *(each.sighting.frequency_hz for each in then)}
+    return _are_multiples(alarm, said, swings_hz, abs(ends[0] - own_ends[0]), evidence)
+
+
+def _may_share(said: Statement, level: Level, alarm: Alarm) -> bool:
     is_lower = (said.frequency_hz or 0) < (alarm.frequency_hz or 0)
     may_lead = alarm.kind in STEADY or (alarm.kind == "growing" and not is_lower)
-    return is_alert and may_lead and _are_one_load(alarm, said, evidence, _share_for(ground))
+    return said.kind in HARMONIC_KINDS and level == ALERT and may_lead
 
 
 def is_cause_of(ground: Ground, alarm: Alarm) -> bool:
@@ -64,11 +79,7 @@ def listing(said: Statement, harmonics: Iterable[Statement]) -> Statement:
 def _are_one_load(
     main: Statement, other: Statement, evidence: Evidence, share: float = WITHIN_SHARE
 ) -> bool:
-    """Both lie at multiples of a confirmed swing, and neither names a source of its own.
-
-    Two plants' swings can lie so by chance, so a noticeable one must also have begun with it.
-    Once it is listed, it stays so, although a fault may have begun a new event.
-    """
+    """Both lie at multiples of a confirmed swing, and neither names a source of its own."""
     hz, other_hz = main.frequency_hz or 0.0, other.frequency_hz or 0.0
     sources = {*main.source_areas[:1], *other.source_areas[:1]}
     if len(sources) > 1:
@@ -76,9 +87,24 @@ def _are_one_load(
     looks = evidence.windows(RINGS_ON_S, other.seen_at)
     swings_hz = {own_hz for look in looks for own_hz, _ in look.sizes}
     swings_hz.update(_unconfirmed_bases_hz(hz, other_hz, looks))
+    apart_s = abs(_start(main, evidence) - _start(other, evidence))
+    return _are_multiples(main, other, swings_hz, apart_s, evidence, share)
+
+
+def _are_multiples(
+    main: Statement,
+    other: Statement,
+    swings_hz: Iterable[float],
+    apart_s: int,
+    evidence: Evidence,
+    share: float = WITHIN_SHARE,
+) -> bool:
+    """Of one of these swings. Two plants' swings can lie so by chance, so a noticeable one must
+    also have begun with it. Once it is listed, it stays so, although a fault may begin a new event.
+    """
+    hz, other_hz = main.frequency_hz or 0.0, other.frequency_hz or 0.0
     is_small = not is_noticeable(other.size, settings_at(other_hz, evidence.settings))
     is_listed = any(same_swing(other_hz, each) for each in main.harmonics_hz)
-    apart_s = abs(_start(main, evidence) - _start(other, evidence))
     return any(
         _order(other_hz, base_hz, share) > 1
         and (same_swing(hz, base_hz) or _order(hz, base_hz) > 1)

@@ -121,6 +121,18 @@ def test_a_late_harmonic_has_no_alarm_of_its_own(areas, hz, alarms):
         assert len({e.alarm.frequency_hz for e in changes if e.alarm.frequency_hz}) == alarms
 
 
+@pytest.mark.parametrize(("hz", "mhz", "alarms"), [(1.2, 9, 1), (1.05, 9, 2), (1.2, 30, 2)])
+def test_nj16_a_late_periodic_load_has_one_alarm_that_lists_its_harmonics(hz, mhz, alarms):
+    """A swing that is no multiple, or is large, still has its own."""
+    load = {FIRST + 2 * n: [(0.3, 40, SUSTAINED), (hz, mhz, SUSTAINED)] for n in range(14)}
+    for delays_s in {}, {0: 700, 1: 700}:
+        records = records_of({0: load, 1: load}, delays_s)
+        changes = alarm_events(records, GatewaySettings(), {})
+        last = {e.alarm.id: e.alarm for e in changes if e.alarm.frequency_hz}.values()
+        assert len(last) == alarms
+        assert any(hz in (each.frequency_hz, *each.harmonics_hz) for each in last)
+
+
 def test_a_liar_cannot_raise_a_confirmed_earlier_swing_again():
     shift = Shift()
     assert listing(shift, entry(1, mhz=60), entry(2, mhz=50)) == ["raised sustained emergency"]

@@ -45,7 +45,7 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 | `Delivery` | `name`, `latency_ms`, `good_pct`, `is_redundant` | The status, and `/metrics` | 80 characters. Only a name that the description has becomes a series. |
 | `Backlog` | `waiting_s`, `is_behind`, `dropped_s`, `dropped` | Each gateway's alarms | 8 spans, which are only printed |
 | `OldSwing` | `first_end`, `last_end` | The tracker and the alarms | They are only compared. Nothing may loop over the time between them. |
-| `OldSwing` | `kind`, `frequency_hz`, `amplitude_mhz`, `amplitude_mw`, `amplitude_mvar`, `amplitude_voltage_pct`, `windows` | The tracker and the alarms | One swing of 15 windows at a time |
+| `OldSwing` | `kind`, `frequency_hz`, `amplitude_mhz`, `amplitude_mw`, `amplitude_mvar`, `amplitude_voltage_pct`, `windows` | The tracker and the alarms | One swing of 15 windows at a time. A record weighs at most 35 windows for it, and [confirms within a budget](late-windows.md). |
 | `LateWindow` | `end`, `claim`, `damping_pct` | The tracker and the alarms | One value each |
 | `Claim` | `area`, `frequency_hz`, `amplitude_mhz`, `amplitude_mw`, `over_ambient`, `amplitude_mvar`, `amplitude_voltage_pct`, `log_odds` | The tracker and the alarms | One value each |
 | `Mailbox` | `name`, `network`, `key` | `Tables` | One route, of 32 bytes |

@@ -14,3 +14,12 @@ The whole window is still refused. Withholding only the divided mode would publi
 **Cost.** A true second camp is not named in the first 12 s after a disturbance, nor if it claims a failed check, until [it has lasted](yd3-a-second-camp-raises-no-blind-alarm.md). Its windows are refused all the same.
 
 **Tests.** `test_je12_*` in `tests/estimator/test_stories.py` and `test_falls.py`. The one in `tests/known/test_damping.py` is expected to fail.
+
+## NR2, and the other honest causes
+
+The model that checked clients' requests against the promises found another such window (NR2). A tone had begun in the ringdown, 0.12 Hz from the divided mode.
+
+A replay of 22,880 windows with no liar then gave 17 that were refused as `second_camp`. None was past the third divided window in a row. In all of them the divided mode lay within 0.14 Hz of another swing, or more than f areas had found a second disturbance, or an honest witness had lately failed the check.
+Each of those signs now excuses the division, as a short span does. That left 1 of 32,469 windows, which include those 22,880. Its burst leaves no sign in the votes, so **the bug stays open at that rate.**
+
+`test_nr2_*` in `tests/estimator/test_falls.py` shows the fix. A true second camp beside another swing is now named only in its sixth window. Its windows are refused all the same.

@@ -3,11 +3,13 @@
 import numpy as np
 import pytest
 from support import modal_grid
-from support.known import seeds, xfail_mostly
+from support.known import xfail_mostly
 from support.stories import analyzed, two_disturbances
 
 import swingwatch
 from bench.commands import falls
+from bench.learn.ringdowns import cases
+from swingwatch.estimator.solve import Solve
 from swingwatch.simulator.scenario import GridSettings, Scenario
 from swingwatch.simulator.world import World
 
@@ -39,10 +41,20 @@ def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
 
 
 @pytest.mark.slow
-@seeds(94, failing=3, reason="JE12: after a burst, honest areas can still pass for a second camp")
+@pytest.mark.parametrize("seed", [94, 3])
 def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path, seed):
     world = with_a_burst(seed, damping_range_pct=(2, 9))
     assert "second_camp" not in [record.reason for record in simulated(tmp_path, world, 58)]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE12: after a burst, honest areas can still pass for a second camp")
+def test_je12_nor_is_it_when_the_burst_leaves_no_sign_in_the_votes():
+    case, memory = cases.bursts(100_073), b""
+    for reports in case.reports:
+        verdict = Solve("window", range(case.areas), 1, reports, memory).conclude(out_of_time=True)
+        assert verdict.reason != "second_camp"
+        memory = verdict.reputation
 
 
 @pytest.mark.slow

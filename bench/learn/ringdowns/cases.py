@@ -11,6 +11,7 @@ from bench.accuracy.cases import FAMILIES, GRIDS, PLAIN_STORIES, STORIES, Case
 from bench.commands import falls
 from bench.learn.ringdowns import field, modal
 from bench.learn.ringdowns import machines as machine_grids
+from bench.learn.ringdowns import severe as severe_faults
 from bench.learn.ringdowns.truth import Reported, TrueMode, Truth
 from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.area.local import fit_window
@@ -156,6 +157,21 @@ def forcings(seed: int) -> Reported:
     return from_world("tone", world, areas, _ends_s(0, times_s[-1] + 26))
 
 
+def firsts(seed: int) -> Reported:
+    """The first estimates of many areas, whose short spans blend modes. Half are beside a tone."""
+    rng = np.random.default_rng([seed, 10])
+    draw, areas = rng.uniform, int(rng.choice([20, 30, 40]))
+    grid = GridSettings(
+        family=FAMILIES[rng.integers(len(FAMILIES))],
+        least_damping_pct=draw(2, 8),
+        sensors_per_area=int(rng.choice([3, 8])),
+    )
+    fault = ShortCircuit(at_s=draw(25, 27), size_mhz=25 * 4 ** draw())
+    tone = Forced(at_s=0, for_s=100, frequency_hz=draw(0.2, 1), size_mhz=3 * 5 ** draw())
+    world = World(Scenario(grid=grid, events=[fault, tone] if seed % 2 else [fault]), areas, seed)
+    return from_world("first", world, areas, _ends_s(24 - 4 * (seed % 2), fault.at_s + 13))
+
+
 def wide(seed: int, kind: type[modal.Grid] = modal.Grid, story: str | None = None) -> Reported:
     shares = {1: 4, 2: 2, 4: 6, 7: 6, 10: 30, 12: 18, 16: 12, 20: 14, 30: 5, 40: 3}
     areas = np.random.default_rng([seed, 2]).choice(np.repeat(list(shares), list(shares.values())))
@@ -190,6 +206,10 @@ def machines(seed: int) -> Reported:
     return from_arrays(*machine_grids.play(seed))
 
 
+def severe(seed: int) -> Reported:
+    return from_arrays(*severe_faults.play(seed))
+
+
 def drops(seed: int) -> Reported:
     """Falls in damping. Few leave a stale figure, so the model needs many."""
     return events(5 * (seed + 10**6) + 1)
@@ -202,7 +222,7 @@ def outside(seed: int, recordings: Path) -> Reported:
 
 GENERATORS = {
     each.__name__: each for each in (core, hard, events, forcings, bursts, drops, machines)
-} | {each.__name__: each for each in (wide, tidy, shedding, swells, stages)}
+} | {each.__name__: each for each in (wide, tidy, shedding, swells, stages, severe, firsts)}
 
 
 def stored(folder: Path, generator: str, seed: int) -> Reported:

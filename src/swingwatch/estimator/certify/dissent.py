@@ -60,9 +60,10 @@ def division_after(division: int, candidates: list[Candidate]) -> int:
 
 
 def excused(candidates: list[Candidate], may_err: list[bool], division: int) -> list[Candidate]:
-    """Honest fits also fall into two groups in a short span, or in one that no free decay explains.
-    Nothing is published then either, as liars may be the cause, but they are not blamed for it.
-    That passes in a few windows. Camps that keep coming back leave the monitor blind."""
+    """Honest fits also fall into two groups in a short span, beside another swing, or where no free
+    decay explains the samples. Nothing is published then either, as liars may be the cause, but
+    they are not blamed for it. That passes in a few windows. Camps that keep coming back leave the
+    monitor blind."""
     own = [may for c, may in zip(candidates, may_err, strict=True) if c.objection == "second_camp"]
     if not (own and all(own)) or division > EXCUSED_DIVISION:
         return candidates

@@ -63,8 +63,7 @@ async def test_st44_a_backlog_that_is_answered_at_once_is_all_acknowledged(rig, 
     rig.feed(0, 60)
     await rig.deliver()
 
-    async def ranges_at_the_end():
-        ranges = await rig.ranges()
-        return ranges if ranges and ranges[-1][1] == 60 else None
+    async def is_whole():  # one store may sync the last promise before the others sync the first
+        return await rig.ranges() == [(0, 60)]
 
-    assert await eventually(ranges_at_the_end) == [(0, 60)]
+    await eventually(is_whole)

@@ -176,10 +176,7 @@ def _is_shown_over_5(entry: Entry) -> bool:
 
 def _is_safe(entry: Entry | None) -> bool:
     """As the alarm's rule for clearing has it."""
-    if entry is None or entry.warns:
-        return False
-    pct = np.sqrt(max(entry.low, 0) * entry.high) if entry.pct is None else entry.pct
-    return bool(pct >= WELL_DAMPED_PCT + 0.5)
+    return bool(entry and not entry.warns and entry.low >= WELL_DAMPED_PCT)
 
 
 def summary(scores: Sequence[Score]) -> dict[str, str]:

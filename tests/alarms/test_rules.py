@@ -122,7 +122,7 @@ def test_a_low_ambient_reading_must_last_three_minutes_at_any_pace(every_s):
     shift, low, records = Shift(), mode(0.3, 3.5, amplitude=0.5), math.ceil(180 / every_s)
     for _ in range(3):
         assert shift.ambient(records, low, every_s=every_s) == []
-        assert shift.ambient(1, withheld(0.3, 0.5, (1.4, 6.3)), every_s=every_s) == []
+        assert shift.ambient(1, withheld(0.3, 0.5, (5.1, 9)), every_s=every_s) == []
     assert shift.ambient(records, low, every_s=every_s) == []
     assert shift.ambient(1, low, every_s=every_s) == ["raised low_damping alert"]
 
@@ -568,7 +568,7 @@ def test_lt21_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are
 
 
 @pytest.mark.parametrize(
-    ("earlier_pct", "share", "alarms"), [(8, 0.74, 0), (8, 0.76, 1), (5.2, 0.74, 0), (5.2, 0.76, 1)]
+    ("earlier_pct", "share", "alarms"), [(8, 0.74, 1), (8, 0.76, 1), (5.2, 0.74, 0), (5.2, 0.76, 1)]
 )
 def test_a_main_mode_has_a_share_of_the_loudest_modes_usual_size(shift, earlier_pct, share, alarms):
     shift.ambient(20, mode(0.16, 7, amplitude=2), mode(0.6, earlier_pct, amplitude=0.3))
@@ -595,7 +595,7 @@ def test_lt21_dy2_a_fall_alarms_at_once_however_faint_and_clears_on_recovery(shi
     loud, fell = mode(0.16, 7, amplitude=1.2), withheld(0.6, 0.05, backed, fell_from_pct=8.0)
     assert shift.ambient(1, loud, fell) == [f"raised low_damping {level}"]
     assert shift.ambient(10, loud, withheld(0.6, 0.05, (2, 9))) == []
-    assert shift.ambient(3, loud, withheld(0.6, 0.05, (3, 12))) == [f"cleared low_damping {level}"]
+    assert shift.ambient(3, loud, withheld(0.6, 0.05, (5, 12))) == [f"cleared low_damping {level}"]
 
 
 def test_a_named_mode_is_watched_however_faint_and_by_its_own_thresholds():

@@ -76,7 +76,8 @@ def test_je48_the_warning_of_a_fall_stands_until_the_mode_reads_as_safe():
 
     fell = ambient(NOW - 28, withheld(backed=(1, 7), fell_from_pct=9))
     assert answer(fell, later(20, 1.2, 8), later(12, 1.3, 11), later(4, 1, 8)).warns
-    assert not answer(fell, later(12, 4, 12), later(4, 1, 8)).warns
+    assert not answer(fell, later(12, 5, 12), later(4, 1, 8)).warns
+    assert answer(fell, later(12, 1.9, 17), later(4, 1, 8)).warns
     assert not answer(later(4, 1, 8)).warns
 
 

@@ -72,7 +72,7 @@ def records(traces, start_s, stop_s):
         votes = {number: Participant(area.votes(end)[0]) for number, area in enumerate(areas)}
         record = solve_in_process("ambient", list(votes), len(votes) // 10, votes)
         record = record.as_record(Window(0, end))
-        record.withheld = falls.follow(record.modes, record.withheld)
+        record.modes, record.withheld = falls.follow(record.modes, record.withheld)
         yield record
 
 

@@ -70,6 +70,7 @@ class Finding(NamedTuple):
     account: Account = Account()
     earlier_ends: Ends | None = None  # if it was too late for its own windows
     by_peaks: bool = False  # some of those windows count at their swing's peak, for lack of figures
+    is_open: bool = False  # an ambient reading that spans the limit, so it neither holds nor clears
 
     @property
     def end(self) -> int:
@@ -264,7 +265,8 @@ def with_fall(found: Finding, record: Record, settings: GatewaySettings) -> Find
 
 def in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     """Ambient swings are always faint, so size plays no part. A range that spans the
-    threshold says nothing either way, unless the record warns of a fall."""
+    threshold says nothing either way, unless the record warns of a fall. So only a reading that
+    lies wholly over the threshold is a recovery, wherever its middle lies."""
     if seen.damping_range_pct is None:
         return None
     (low_pct, high_pct), settings = seen.damping_range_pct, settings_at(seen.frequency_hz, settings)
@@ -278,9 +280,12 @@ def in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     judged_pct = max(figure_pct + P4_PCT, high_pct - rules.LARGE_DOUBT_PCT)
     if seen.damping_pct is not None and judged_pct < settings.alert_below_pct:
         raises = max(raises, ALERT)
-    if holds and not raises and seen.damping_pct is None:
-        return None
-    return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)
+    if not raises and seen.damping_pct is None and holds:
+        holds, is_open = NONE, True
+    else:
+        is_open = not holds and low_pct < settings.alert_below_pct
+    windows = RULES["low_damping"].windows
+    return Finding(seen, "low_damping", raises, holds, windows, is_open=is_open)
 
 
 class Claims:

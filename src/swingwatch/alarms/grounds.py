@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import dropwhile, groupby, islice, takewhile
+from statistics import median_low
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Finding, lasting_level
+from swingwatch.alarms.main_modes import has_fallen
 from swingwatch.alarms.rules import (
     ALERT,
     AMBIENT_LASTS_S,
@@ -355,7 +357,7 @@ def _found_at(hz: float, evidence: Evidence) -> Iterator[Reading]:
     driven: set[str | None] = set()
     for look in evidence.newest_first():
         for each in look.findings:
-            if not same_swing(each.sighting.frequency_hz, hz):
+            if each.is_open or not same_swing(each.sighting.frequency_hz, hz):
                 continue
             if each.account.is_driven:
                 driven.add(each.account.event)
@@ -379,12 +381,21 @@ def _level_of_reading(look: Look, reading: Finding, evidence: Evidence) -> Level
     # other evidence: the mode has changed, or time has passed.
     if seen.has_changed or seen.has_fallen:
         return level
-    for earlier in dropwhile(lambda a: a.window.end > seen.end, evidence.ambient_readings()):
-        levels = (f.raises for f in earlier.findings if same_swing(f.sighting.frequency_hz, hz))
-        level = min(level, max(levels, default=NONE))
-        if not level or seen.end - earlier.window.end >= AMBIENT_LASTS_S:
-            return level
-    return NONE
+    since = list(dropwhile(lambda a: a.window.end > seen.end, evidence.ambient_readings()))
+    own = [[f for f in a.findings if same_swing(f.sighting.frequency_hz, hz)] for a in since]
+    if has_fallen(seen, own):
+        return level
+    # The odds of a poor damping waver, so half of the records since a low one are enough.
+    levels, lasted = [], NONE
+    for earlier, found in zip(since, own, strict=True):
+        ago_s = seen.end - earlier.window.end
+        has_recovered = found and not any(each.holds or each.is_open for each in found)
+        if has_recovered or ago_s > 2 * AMBIENT_LASTS_S:
+            break
+        levels.append(max((each.raises for each in found), default=NONE))
+        if ago_s >= AMBIENT_LASTS_S:
+            lasted = max(lasted, min(level, levels[-1], median_low(levels)))
+    return lasted
 
 
 def _of_reading(look: Look, reading: Finding, evidence: Evidence) -> Statement:

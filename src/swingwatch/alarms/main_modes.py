@@ -1,18 +1,19 @@
 """Which ambient modes may raise an alarm. An ordinary day holds faint peaks that come and go."""
 
 from collections.abc import Sequence
-from math import inf
+from math import inf, sqrt
 from statistics import median
 
 from swingwatch.alarms.findings import Finding
-from swingwatch.alarms.rules import AMBIENT_LASTS_S
+from swingwatch.alarms.rules import AMBIENT_LASTS_S, MARGIN_PCT
 from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import Sighting
 from swingwatch.record import Mode, Record
-from swingwatch.signals.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
+from swingwatch.signals.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing
 
 MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's usual amplitude
+WELL_RECORDS = 8  # among twice as many in a row, for a mode to have been well damped
 
 Readings = Sequence[tuple[float, list[Finding]]]  # each record's loudest mHz, and its findings
 
@@ -23,23 +24,40 @@ def is_main_mode(
     """It is certified, is named, has fallen, or is about as loud as the loudest usually is.
 
     A range that is wholly poor also counts at any size if the mode has mostly had a figure of
-    late, since figures come and go. So it does if the mode has usually been well damped, since a
-    slide can be too slow for its record to call it a fall.
+    late, since figures come and go.
     """
-    is_certified = mode.damping_pct is not None
-    if is_certified or mode.has_fallen or band_at(mode.frequency_hz, settings.modes):
+    hz = mode.frequency_hz
+    own = [[f for f in found if same_swing(f.sighting.frequency_hz, hz)] for _, found in earlier]
+    if mode.damping_pct is not None or has_fallen(mode, own) or band_at(hz, settings.modes):
         return True
     if (mode.damping_range_pct or (0, inf))[1] < WELL_DAMPED_PCT:
-        seen = (found.sighting for _, findings in earlier for found in findings)
-        own = [each for each in seen if same_swing(each.frequency_hz, mode.frequency_hz)]
-        lows = (steady_low_pct(each.damping_pct, each.damping_range_pct or (0, 0)) for each in own)
-        well_damped = sum(low_pct >= WELL_DAMPED_PCT for low_pct in lows)
-        figures = [each.damping_pct for each in own if mode.end - each.end <= AMBIENT_LASTS_S]
-        if 2 * well_damped > len(earlier) or 2 * figures.count(None) < len(figures):
+        late = (f for found in own for f in found if mode.end - f.end <= AMBIENT_LASTS_S)
+        figures = [each.sighting.damping_pct for each in late if not each.is_open]
+        if 2 * figures.count(None) < len(figures):
             return True
     usual_mhz = max(median([mhz for mhz, _ in earlier] or [0]), loudest_mhz(record))
     is_comparable = len(record.modes) + len(record.withheld) > 1
     return is_comparable and mode.size.mhz >= MAIN_MODE_SHARE * usual_mhz
+
+
+def has_fallen(mode: Sighting, earlier: Sequence[list[Finding]]) -> bool:
+    """`earlier` has each ambient record's findings at the mode's frequency.
+
+    The votes can miss a fall, if it was slow or came soon after the first samples. So a mode that
+    warns has also fallen if the records once had it as well damped, and not only now and then.
+    """
+    warns = mode.may_be_poorly_damped or (mode.damping_range_pct or (0, inf))[1] < WELL_DAMPED_PCT
+    if mode.has_fallen or not warns:
+        return mode.has_fallen
+    were_well = [any(map(_reads_well, found)) for found in earlier]
+    runs = (were_well[at : at + 2 * WELL_RECORDS] for at in range(len(were_well)))
+    return any(sum(run) >= WELL_RECORDS for run in runs)
+
+
+def _reads_well(found: Finding) -> bool:
+    """The ranges of the first minutes are too wide to lie wholly over 5%."""
+    low_pct, high_pct = found.sighting.damping_range_pct or (0, 0)
+    return low_pct >= POORLY_DAMPED_PCT and sqrt(low_pct * high_pct) > WELL_DAMPED_PCT + MARGIN_PCT
 
 
 def loudest_mhz(record: Record) -> float:

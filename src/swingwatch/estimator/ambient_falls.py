@@ -3,7 +3,7 @@
 It takes long odds to call a fall, and they waver while the mode stays poorly damped.
 """
 
-from math import sqrt
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,42 +15,48 @@ UNLISTED_RECORDS = 75
 _NO_EVIDENCE = "too_few_witnesses", "forced_or_undamped"  # such a range may be liars', or a tone's
 
 
+class Fall(NamedTuple):
+    from_pct: float
+    unlisted: int = 0  # the records since its mode was last listed
+
+
 class Falls:
-    def __init__(self, safe_pct: float = WELL_DAMPED_PCT) -> None:
-        self._unlisted: dict[float, int] = {}  # by frequency: the records since it was last listed
-        self._safe_pct = safe_pct
+    def __init__(self) -> None:
+        self._falls: dict[float, Fall] = {}  # by frequency
 
     @property
     def hz(self) -> list[float]:
-        """Of the modes that have not read as safe since a fall."""
-        return list(self._unlisted)
+        """Of the modes that have not read as wholly over 5% since a fall."""
+        return list(self._falls)
 
-    def follow(self, modes: list[Mode], withheld: list[Withheld]) -> list[Withheld]:
+    def follow(
+        self, modes: list[Mode], withheld: list[Withheld]
+    ) -> tuple[list[Mode], list[Withheld]]:
         """Takes the next record's modes. Those that have not recovered keep their warnings."""
         listed: list[Mode | Withheld] = [*modes, *withheld]
         missing = {
-            hz: records + bool(listed)
-            for hz, records in self._unlisted.items()
-            if records < UNLISTED_RECORDS
+            hz: Fall(fall.from_pct, fall.unlisted + bool(listed))
+            for hz, fall in self._falls.items()
+            if fall.unlisted < UNLISTED_RECORDS
             and not any(same_swing(hz, each.frequency_hz) for each in listed)
         }
-        fallen = {each.frequency_hz: 0 for each in listed if self._has_fallen(each)}
-        self._unlisted = missing | fallen
+        fallen = {each.frequency_hz: Fall(pct) for each in listed if (pct := self._fell_from(each))}
+        self._falls = missing | fallen
         return [
+            replace(each, fell_from_pct=fallen[each.frequency_hz].from_pct)
+            if each.frequency_hz in fallen and each.damping_pct < WELL_DAMPED_PCT
+            else each
+            for each in modes
+        ], [
             replace(each, may_be_poorly_damped=True)
             if each.frequency_hz in fallen and each.reason not in _NO_EVIDENCE
             else each
             for each in withheld
         ]
 
-    def _has_fallen(self, mode: Mode | Withheld) -> bool:
-        had_fallen = any(same_swing(mode.frequency_hz, hz) for hz in self._unlisted)
-        return mode.fell_from_pct is not None or (had_fallen and _pct(mode) < self._safe_pct)
-
-
-def _pct(mode: Mode | Withheld) -> float:
-    """As the alarms judge it, by the figure or the middle of the range."""
-    if isinstance(mode, Mode):
-        return mode.damping_pct
-    low_pct, high_pct = mode.damping_range_pct or (0, 0)
-    return sqrt(low_pct * high_pct) if low_pct > 0 else 0
+    def _fell_from(self, mode: Mode | Withheld) -> float | None:
+        ends = mode.damping_interval_pct if isinstance(mode, Mode) else mode.damping_range_pct
+        if mode.fell_from_pct is not None or (ends and ends[0] >= WELL_DAMPED_PCT):
+            return mode.fell_from_pct
+        own = (fall for hz, fall in self._falls.items() if same_swing(mode.frequency_hz, hz))
+        return next((fall.from_pct for fall in own), None)

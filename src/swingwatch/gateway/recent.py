@@ -8,7 +8,7 @@ from msgspec import Struct, convert
 from msgspec.structs import replace
 
 from swingwatch.alarms.health import unseen
-from swingwatch.alarms.rules import MARGIN_PCT, is_danger, level_by_damping, settings_at
+from swingwatch.alarms.rules import is_danger, level_by_damping, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.events.sightings import is_blind, is_confirmed
@@ -79,7 +79,7 @@ class Recent:
         self.most_precise: dict[int, PublishedMode] = {}
         # The newest at each frequency. A later window that is silent on it does not take it back.
         self.warnings: list[WithheldMode] = []
-        self.falls = Falls(WELL_DAMPED_PCT + MARGIN_PCT)  # a new leader forgets its own
+        self.falls = Falls()  # a new leader forgets its own
         self.counts = Counter[int | None]()  # of each mode's readings in the rows
         self._rows: dict[tuple[Series, int], Row] = {}
 

@@ -120,7 +120,7 @@ class Background:
             if self._revisions.is_well_attended(solved):
                 self._hand_on(attempt.subject.end, attempt.reputation)
         elif record:
-            record.withheld = self._falls.follow(record.modes, record.withheld)
+            record.modes, record.withheld = self._falls.follow(record.modes, record.withheld)
         return [record] if record else []
 
     def _hand_on(self, end: int, memory: bytes) -> None:

@@ -18,6 +18,32 @@ MOST_ARRIVALS = round(max(SPANS_S) / LEAST_GAP_S)
 STEADY_S = 1e-3  # the least drift that looks like an island moves the lags so far in 4 s
 LEAST_SHARE = 1e-4  # less excuses no island
 SURE_ERRORS = 4.0  # a link's jitter must not pass for drift, and so excuse a true island
+PLAIN_HZ = 0.08  # a clock that shifts the frequency so far cannot hide in the grid's own wander
+REMEMBERED_WINDOWS = 30
+
+
+class DriftCheck:
+    """A queue that fills delays the frames as a slow clock does, and would excuse a true island.
+    But a clock shifts the frequency at once. A large drift that has not is mostly the link's."""
+
+    def __init__(self) -> None:
+        self._earlier_hz = deque[float](maxlen=REMEMBERED_WINDOWS)
+        self._most_hz: float | None = None  # of the present drift, that can be a clock's
+
+    def clock_hz(self, share: float, means_hz: tuple[float, float], newest_hz: float) -> float:
+        """For each window in turn: what the sensors' clocks add to the frequency."""
+        drift_hz = share * means_hz[1]
+        if math.isfinite(means_hz[0]):
+            self._earlier_hz.append(means_hz[0])
+        if abs(drift_hz) < PLAIN_HZ / 2:
+            self._most_hz = None
+        elif abs(drift_hz) > PLAIN_HZ and self._most_hz is None and math.isfinite(newest_hz):
+            befores_hz, side = (round(newest_hz, -1), *self._earlier_hz), math.copysign(1, drift_hz)
+            moved_hz = max(0, *(side * (newest_hz - hz) for hz in befores_hz))
+            is_borne_out = moved_hz > abs(drift_hz) / 2
+            self._most_hz = math.inf if is_borne_out else min(moved_hz, PLAIN_HZ / 2)
+        most_hz = math.inf if self._most_hz is None else self._most_hz
+        return math.copysign(min(abs(drift_hz), most_hz), drift_hz)
 
 
 class Drift:

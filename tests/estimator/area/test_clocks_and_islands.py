@@ -6,10 +6,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from support.known import xfail_always
 from support.scenes import QUIET, records_of
 
 from swingwatch.estimator.area.monitor import MEAN_TAPER
-from swingwatch.phasor.drift import Drift
+from swingwatch.phasor.drift import Drift, DriftCheck
 from swingwatch.phasor.streams import GLANCE_S
 from swingwatch.phasor.transport import connect, read_connection
 
@@ -24,15 +25,17 @@ ERRORS_HZ = {
 }
 
 
-def splits(off_hz, is_clock, jitter_s=2e-4, seed=0):
+def splits(off_hz, is_clock, jitter_s=2e-4, seed=0, queue_s=lambda _: 0):
     """For each window's end. Six areas are off, and their frames come over links that jitter."""
     rng = np.random.default_rng(seed)
     hz = 60 + rng.normal(0, 0.0005, SECONDS).cumsum() + rng.normal(0, 0.0006, (AREAS, SECONDS))
     hz[:6] += off_hz
     drifts, windows = [Drift() for _ in range(AREAS)], {}
+    checks = [DriftCheck() for _ in range(AREAS)]
     for end in range(2, SECONDS + 1, 2):
         for at_s in np.arange(end, end - 1.99, -GLANCE_S)[::-1].tolist():
             slow_s = float(off_hz @ (at_s - np.arange(SECONDS)).clip(0, 1)) / 60 * is_clock
+            slow_s += queue_s(at_s)
             for area, drift in enumerate(drifts):
                 if at_s == end or drift.is_unsteady:  # as a live area times a TCP stream
                     drift.add(at_s - 0.04 - slow_s * (area < 6), at_s + rng.exponential(jitter_s))
@@ -43,7 +46,9 @@ def splits(off_hz, is_clock, jitter_s=2e-4, seed=0):
                     QUIET,
                     means_hz=tuple(means_hz[area]),
                     newest_hz=hz[area, end - 4 : end].mean(),
-                    clock_hz=60 * drifts[area].share(end),
+                    clock_hz=checks[area].clock_hz(
+                        drifts[area].share(end), means_hz[area], hz[area, end - 4 : end].mean()
+                    ),
                 )
                 for area in range(AREAS)
             }
@@ -134,3 +139,23 @@ async def test_an_arrival_is_when_the_bytes_came_and_not_when_they_were_read():
 def test_yd1_clocks_that_go_wrong_over_22_s_are_not_confirmed(seed):
     found = splits(0.038 * (SINCE_S / 22).clip(0, 1), is_clock=False, seed=seed)
     assert not any(notice.confirmed for own in found.values() for notice in own)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("off_hz", "creep", "from_s"),
+    [
+        (0.2, 0.005, 20),
+        (0.2, 0.0035, 25),
+        (-0.2, -0.0035, 25),
+        (0.1, 0.005, 40),
+        (0.03, 0.002, 25),
+        pytest.param(
+            0.03, 0.001, 25, marks=xfail_always(reason="QA1: a slow creep passes for a clock")
+        ),
+    ],
+)
+def test_a_link_whose_delay_creeps_hides_no_island(off_hz, creep, from_s):
+    """The creep began before the island, or a clock would have shifted the frequency further."""
+    found = splits(off_hz * (SINCE_S >= 0), False, queue_s=lambda s: creep * max(s - from_s, 0))
+    assert all(found[end] for end in range(62, 100, 2))

@@ -298,6 +298,15 @@ async def test_the_backup_of_one_server_has_the_files_that_its_settings_name(rig
     assert (rig.root / "hook-token").read_text() == "secret"
 
 
+async def test_a_named_file_that_is_not_in_the_folder_stops_no_backup(rig, caplog):
+    (rig.root.parent / "outside").write_text("secret")
+    for name in "../outside", "missing":
+        rig.config.gateway.webhook_token_file = name
+        assert (await back_up_all(rig)).sequence == 5
+        assert f"{name} is not copied" in caplog.text
+    assert await restored_frames(rig) == rig.frames(0, 5)
+
+
 async def test_a_folder_is_not_a_backup_because_it_has_an_archive(rig):
     (rig.backup / "archive").mkdir(parents=True)
     (rig.backup / "archive" / "minutes.txt").touch()

@@ -175,4 +175,8 @@ async def _acknowledged(archive: Archive, area: int) -> str:
         ranges = uncertain.ranges
     except ArchiveUnavailable:  # showing ranges can take a write, and a replay takes none
         return "not known"
-    return f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else "none"
+    if not ranges:
+        return "none"
+    return f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" + ", with gaps" * (
+        len(ranges) > 1
+    )

@@ -5,6 +5,7 @@ import asyncio
 import logging
 import math
 import time
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -125,6 +126,9 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         if not holder(root, "supervisor"):
             raise UserError(f"`up` is not running in {root}: start it without --apply")
         claim_folder(root, "init")
+        if _c37_port(config) != (before and _c37_port(before)):  # or the next start would fail
+            with ExitStack() as briefly:
+                reserve_c37_port(config, briefly)
         log.info("the running nodes now take version %d", install_local(root, config).version)
         give_to_owner(root, (root / part for part in APPLIED))
         note_settings(root, before, config)
@@ -144,6 +148,11 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         show = partial(_show, Terminal(options.json))
         supervisor = Supervisor(root, config, lambda newest: newest.nodes)
         return supervisor.run(options.duration, show, only_shows=True)
+
+
+def _c37_port(config: ClusterConfig) -> int | None:
+    """If it is open to other machines."""
+    return output.port if (output := config.gateway.c37) and output.open_addresses() else None
 
 
 def _announce(root: Path, config: ClusterConfig) -> None:

@@ -26,7 +26,7 @@ from swingwatch.cluster.backup_folder import (
     without_superseded,
     write_ledger,
 )
-from swingwatch.cluster.bundles import gateway_files
+from swingwatch.cluster.bundles import operators_files
 from swingwatch.cluster.layout import is_one_server
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.config import CONFIG_FILE, GatewaySettings, NodeContext
@@ -90,8 +90,7 @@ async def back_up(
                 copy.holds.merge(_holds_to_come(records, context.config.gateway))
             setup = {}
             if is_one_server(context.root):
-                parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
-                setup = copy_setup(context.root, parts, folder / SETUP_FOLDER)
+                setup = _copy_own_setup(context, folder)
             # Listed now, as a later checkpoint would describe records that this backup lacks.
             names = await ledger.archive.sealed_names()
             copy.saved.checklist.sealed |= copy.sealed.names
@@ -125,6 +124,17 @@ async def back_up(
     if losses:
         raise UserError(f"the backup is incomplete, and has all but this:{listed(losses)}")
     return records.head
+
+
+def _copy_own_setup(context: NodeContext, folder: Path) -> dict[str, bytes]:
+    """A file outside the folder is the operator's to keep, as one with an absolute path is."""
+    parts = list(map(Path, SETUP))
+    for path, is_inside in operators_files(context.root, context.config).items():
+        if is_inside:
+            parts.append(path)
+        else:
+            log.warning("%s is not copied, as it is not a file inside %s", path, context.root)
+    return copy_setup(context.root, parts, folder / SETUP_FOLDER)
 
 
 async def _fetch_sealed(sealed: SealedFiles, wanted: set[str], stores: Archive) -> None:

@@ -51,6 +51,16 @@ async def test_two_gateways_log_each_event_once_and_the_webhook_gets_it_once(rig
     assert [event["event"] for event in hook.taken] == ["raised", "escalated", "cleared"]
 
 
+async def test_a_token_file_that_cannot_be_read_stops_only_the_webhook(rig, hook):
+    (token := rig.root / "hook-token").rename(aside := rig.root / "aside")
+    await rig.start(0)
+    rig.publish(POOR, count=3)
+    await until(lambda: book(rig, 0).owed)
+    assert not hook.attempts
+    aside.rename(token)
+    await until(lambda: hook.taken)
+
+
 async def test_the_other_gateway_delivers_what_a_dead_one_could_not(rig, hook, monkeypatch):
     monkeypatch.setattr(webhook, "TAKE_OVER_AFTER_S", 0.1)
     hook.status = 500

@@ -270,6 +270,19 @@ async def test_a_refresh_token_that_may_not_be_used_vouches_for_nobody(rig):
         rig.now_s += sign_in.ACCOUNTS_EVERY_S + 20
 
 
+@pytest.mark.parametrize(
+    ("operators", "role"), [(["desk", "more"], "operator"), (["other"], None), (None, None)]
+)
+async def test_sessions_end_when_a_group_or_the_provider_is_taken_away(rig, operators, role):
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    if operators:
+        rig.config.gateway.oidc.operators = operators
+    else:
+        rig.config.gateway.oidc = None
+    await probe_the_provider(rig)
+    assert await role_of(rig, token) == role
+
+
 async def test_an_access_token_that_has_run_out_ends_no_session(rig):
     rig.provider.said |= {"refresh_token": "", "expires_in": 30}
     token = (await signing_in(rig, groups=["desk"]))["token"]

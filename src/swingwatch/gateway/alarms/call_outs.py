@@ -61,9 +61,8 @@ class CallOuts:
                 unlogged=partial(self._unlogged_for, route), is_called=partial(self._has, name)
             )
             self.webhooks[name] = Webhook(self._receiver(route), own, context.name, name)
-        if url := self._settings.webhook_url:
-            hook = Hook(url, _secret_in(context.bundle, self._settings.webhook_token_file))
-            self.webhooks[WEBHOOK] = Webhook(hook, sources, context.name, WEBHOOK)
+        if self._settings.webhook_url:
+            self.webhooks[WEBHOOK] = Webhook(self._receiver(None), sources, context.name, WEBHOOK)
         self._log.routes_for = self._routes_for
 
     @property
@@ -74,9 +73,8 @@ class CallOuts:
         """A new bundle may have new secrets. A change of the routes restarts the gateway."""
         for name, route in self._routes.items():
             self.webhooks[name].receiver = self._receiver(route)
-        if WEBHOOK in self.webhooks and (url := self._settings.webhook_url):
-            token = _secret_in(self._context.bundle, self._settings.webhook_token_file)
-            self.webhooks[WEBHOOK].receiver = Hook(url, token)
+        if WEBHOOK in self.webhooks and self._settings.webhook_url:
+            self.webhooks[WEBHOOK].receiver = self._receiver(None)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -99,8 +97,7 @@ class CallOuts:
             if webhook.trouble and any(files):
                 with suppress(UserError):
                     if (secrets := [await asyncio.to_thread(read, f) for f in files]) != known:
-                        known, url = secrets, settings.webhook_url or ""
-                        webhook.receiver = self._receiver(route) if route else Hook(url, secrets[0])
+                        known, webhook.receiver = secrets, self._receiver(route)
 
     def problems(self) -> list[str]:
         failing = (name for name, webhook in self.webhooks.items() if webhook.trouble)
@@ -133,10 +130,13 @@ class CallOuts:
         event.alarm.title = "Test"
         return await webhook.try_out(Post([event], 0))
 
-    def _receiver(self, route: CallOut) -> Receiver:
-        """A route that cannot be set up must not stop the gateway."""
+    def _receiver(self, route: CallOut | None) -> Receiver:
+        """None is for `webhook_url`. One that cannot be set up must not stop the gateway."""
         try:
-            return self._working_receiver(route)
+            if route:
+                return self._working_receiver(route)
+            token = _secret_in(self._context.bundle, self._settings.webhook_token_file)
+            return Hook(self._settings.webhook_url or "", token)
         except UserError as error:
             return Unusable(str(error))
 

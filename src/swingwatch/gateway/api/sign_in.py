@@ -16,6 +16,7 @@ from aiohttp import web
 from msgspec.structs import replace
 from yarl import URL
 
+from swingwatch.archive.batch import checked, with_checksum
 from swingwatch.config.control_room import OpenId, import_extra, is_safe_url
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.access import ACCESS, SIGN_IN
@@ -31,12 +32,14 @@ from swingwatch.gateway.tokens import (
     start_session,
 )
 from swingwatch.phasor.names import printable
+from swingwatch.system.files import read_at_most, write_durably
 
 routes = Routes()
 
 ASK_EVERY_S, ACCOUNTS_EVERY_S = 20.0, 300.0
 UNCHECKED_S = 900  # for which a sign-in alone vouches for its account
 LONGEST_NAME = 100
+GRANTS_FILE = "sign-in-grants"  # the groups' rights under which the sessions began
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ANSWER_S, REFRESH_S, CLOCK_SLACK_S = 3.0, 120.0, 60
 REFUSED = 400, 401  # what UserInfo answers to a token that is no longer good
@@ -124,11 +127,27 @@ def _store_sign_outs(gateway: Gateway) -> None:
         gateway.signed_out -= ended
 
 
+def _end_ungranted(gateway: Gateway) -> bool:
+    """A session does not say which group let it in. So all end once any group has lost a right."""
+    path, grants = gateway.context.data_dir / GRANTS_FILE, set[tuple[str, str, str]]()
+    if oidc := gateway.settings.oidc:
+        grants |= {(oidc.issuer, "viewer", group) for group in (*oidc.viewers, *oidc.operators)}
+        grants |= {(oidc.issuer, "operator", group) for group in oidc.operators}
+    saved = checked(read_at_most(path, MOST_BYTES))
+    before = msgspec.json.decode(saved, type=set[tuple[str, str, str]]) if saved else set()
+    has_ended = bool(before - grants or not oidc) and end_sessions(path.parent, lambda _: True)
+    if before != grants:
+        write_durably(path, with_checksum(msgspec.json.encode(grants)))
+    return has_ended
+
+
 async def keep_ending_expired(gateway: Gateway) -> None:
     """Only while the provider answers, since nobody could sign a blank wall screen in again."""
     while True:
         try:
             await asyncio.to_thread(_store_sign_outs, gateway)
+            if await asyncio.to_thread(_end_ungranted, gateway):
+                gateway.security.note("sign-out", "everyone", why="a group has lost a right")
             if gateway.settings.oidc:
                 await _provider(gateway)
                 _secret(gateway)

@@ -1,10 +1,17 @@
 # AD59: frames that come while an area restarts are never stored
 
-**Fixed for a killed process, and open for the rest.** Recovered frames [are now acknowledged](../stream-ranges.md), and the new process reads the old connection for a second beside its own (`phasor/left.py`). In 12 kills of live areas at seeded times, on busy cores, 11 left no gap in the ranges, and one left 2.0 s. Before, every kill left about 4 s. That one was not traced, but frames that have just been read, or are on their way to the stores, are only in memory. If the new dial fails, the old connection is closed at once, since a device may serve only one. A splitter still closes it before it dials.
+**Fixed for TCP streams when only the area's process ends, and open for the rest.** That covers a kill ([NJ7](nj7-frames-just-read.md)), and a restart for new settings, which now leaves its connections in the locker as a kill does. Recovered frames [are acknowledged](../stream-ranges.md), and the new process reads the old connection for a second beside its own (`phasor/left.py`). If the new dial fails, the old connection is closed at once, since a device may serve only one. A splitter closes it before it dials.
 
-No fix is possible while the machine is down, and none is built for a restart of the whole service. Nothing there listens meanwhile, and C37.118 cannot ask for past frames. Only a standby covers that, and `init` and `status` name the areas that have none. No such frame was ever acknowledged. The tests are in `tests/system/test_locker.py` and `tests/nodes/test_wakes.py`, and the one in `tests/known/test_admitted_up.py` shows what is open.
+No fix is possible while the machine is down. Nothing there listens meanwhile, and C37.118 cannot ask for past frames. Only a standby covers that, and `init` and `status` name the areas that have none. No such frame was ever acknowledged. The tests are in `tests/system/test_locker.py` and `tests/nodes/test_wakes.py`, and the one in `tests/known/test_admitted_up.py` shows what is open.
 
-**The two attempts** were the file `unshipped`, which keeps what a process had read, and sockets that outlast the process, which keep what it had not. Both are measured below, and both are in use. Each needs the machine to stay up. A holder of the sockets outside the service would also cover the service's restart, though not a reboot, which is the usual reason for one. It was not built, since a standby covers both.
+**A restart of the whole service can be covered, and is not yet.** In a trial, a process outside the service held each locker's three descriptors, and gave them to each new supervisor, as systemd's store of descriptors would. Three areas of 5, 30 and 200 PMUs went through four restarts of `node`.
+
+| | Frames lost in each area | Time unacknowledged |
+|---|---|---|
+| As it is | 13.0 to 13.5 s | The same |
+| With the lockers held outside | None | None |
+
+It is not in the product, because it was not run under systemd itself, and a mistake there costs more than it saves. systemd keeps a descriptor until the service is stopped. If a new process does not take it up, as after a step back to an older release, a device that serves one connection stays blocked. The work that remains is `FDSTORE=1` for each locker, `FileDescriptorStoreMax` and `NotifyAccess=all` in the units, passing the descriptors to fork servers, and removing those of areas that have left.
 
 The rest of this file is as of release 0.8.0.
 

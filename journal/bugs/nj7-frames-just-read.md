@@ -8,7 +8,9 @@
 
 **Fix.** Each read of a TCP connection is at once copied to a file in memory that the supervisor holds (`system/recent_reads.py`). It keeps at least the last second of reading. The next process decodes those bytes ahead of what the old connection still holds. An area leaves out the frames that a new splitter so repeats.
 
-**What is left.** A kill between the read and its copy still loses that read, and streams over UDP have no such cover.
+With that, 11 of 180 such kills left a gap, of 6.6 s in all. Gaps that we traced in orderly restarts began as the old connection was closed, a second after the start, when a busy process had no frames on the new one yet. It now stays open until then, if the device has answered. On new seeds, 3 of 180 kills then left a gap, of 1.3 s in all, and none of 120 orderly restarts did.
+
+**What is left.** A kill between the read and its copy still loses that read. If the new connection gets no answer for a second, the old one is closed, since the device may serve only one. Streams over UDP have no such cover.
 
 **Test.** `test_nj7_*` in `tests/system/test_locker.py` and `tests/nodes/test_repeated_reads.py`.
 

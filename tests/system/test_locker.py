@@ -8,6 +8,7 @@ from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE
 from swingwatch.phasor.codec.framing import Command
+from swingwatch.phasor.left import LeftConnection
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.system.locker import Locker
 from swingwatch.system.recent_reads import RecentReads
@@ -63,15 +64,59 @@ async def test_the_old_connection_is_read_until_the_new_one_works_or_fails(monke
     locker.close()
 
 
+async def test_the_old_connection_stays_until_a_device_that_has_answered_sends(monkeypatch):
+    monkeypatch.setattr("swingwatch.phasor.streams.OVERLAP_S", 0)
+    monkeypatch.setattr("swingwatch.phasor.streams.SILENCE_S", 600)
+    device, locker, (old, own) = Device(CONFIG), Locker(), socket.socketpair()
+    async with device.on_tcp() as port:
+        stream = Stream(host="127.0.0.1", port=port, idcode=7)
+        with own:
+            locker.put([((stream.name, encode_configuration(CONFIG), 0), own)])
+        reader = StreamReader([stream], locker=locker)
+        dialling = asyncio.create_task(reader._links[0].keep_connected())
+        await until(lambda: Command.START in device.commands)
+        ending = asyncio.create_task(reader._connections._end_overlap())
+        with old:
+            assert not (await asyncio.wait([ending], timeout=0.2))[0]
+            device.send(frames(CONFIG, 0, 1))
+            await asyncio.wait_for(ending, 30)
+            assert old.recv(1) == b""
+        dialling.cancel()
+        await asyncio.wait([dialling])
+    locker.close()
+
+
 async def test_a_connection_that_is_given_up_leaves_the_locker():
     device, locker = Device(CONFIG), Locker()
     async with device.on_tcp() as port:
         reader = StreamReader([Stream(host="127.0.0.1", port=port, idcode=7)], locker=locker)
         task = asyncio.create_task(reader.run())
         await until(lambda: Command.START in device.commands and reader._links[0].bequest)
+        reader.follow([])
+        await until(lambda: device.commands[-1] == Command.STOP)
+        assert not locker.take()
         task.cancel()
         await asyncio.wait([task])
-    assert not locker.take()
+    locker.close()
+
+
+async def test_ad59_frames_that_come_during_an_orderly_restart_reach_the_next_process():
+    device, locker, left = Device(CONFIG), Locker(), []
+    async with device.on_tcp() as port:
+        stream = Stream(host="127.0.0.1", port=port, idcode=7)
+        reader = StreamReader([stream], locker=locker)
+        task = asyncio.create_task(reader.run())
+        await until(lambda: Command.START in device.commands and reader._links[0].bequest)
+        task.cancel()
+        await asyncio.wait([task])
+        reader.read()  # as the area does for its last shipment
+        device.send(sent := frames(CONFIG, 0, 2))
+        [(note, connection)] = locker.take()
+        with connection:
+            old = LeftConnection(note, connection, [])
+            await until(lambda: left.extend(old.read()) or sum(len(r.times_s) for r in left) == 60)
+            assert Command.STOP not in device.commands
+    assert b"".join(run.frames for run in left) == sent
     locker.close()
 
 

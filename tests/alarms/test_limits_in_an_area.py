@@ -22,7 +22,8 @@ def test_an_area_sends_the_sizes_of_its_own_limits_and_of_no_others(tmp_path):
     config.gateway.limits = [Limit(area=n, terminal=name, from_hz=1, to_hz=5) for n in (0, 1)]
     area = AreaSamples(NodeContext(tmp_path, config, "area-0"), Participant)
     mw = np.tile(300 + 25 * np.sin(2 * np.pi * 3 * np.arange(900) / 30), (3, 1))
-    power = {"angle_rad": 0.0, "magnitude_v": 1e5, "currents": (mw * 1e6 / 3e5, 0 * mw)}
+    angle = np.tile(np.arange(900) / 400, (3, 1))  # one that stood still would count as frozen
+    power = {"angle_rad": angle, "magnitude_v": 1e5, "currents": (mw * 1e6 / 3e5, angle)}
     arriving = [run_of(stream, frames(stream, 0, 30, **power))]
     nothing = area.reader.take(ORIGIN_S)
     area.reader.take = lambda now_s: nothing._replace(readable=[arriving.pop()] if arriving else [])

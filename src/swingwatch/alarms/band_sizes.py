@@ -7,7 +7,7 @@ from one to the other, and it would last in neither.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 from zlib import crc32
 
@@ -16,6 +16,9 @@ import numpy as np
 from swingwatch.arrays import LEAD_S, LIVE_SHARE, STEP_S, WINDOW_S, Floats, Readings, bridged, hann
 from swingwatch.config.desk import MOST_LIMITS, Limit
 from swingwatch.phasor.names import folded
+from swingwatch.phasor.power import believable_power, mend_spikes
+from swingwatch.phasor.terminal_names import TerminalIndex
+from swingwatch.signals.pace import filled_share, is_held, value_rates
 
 CYCLES = 6  # of a band's lowest frequency, in the span that is measured
 SPANS_S = 4, LEAD_S + WINDOW_S
@@ -23,8 +26,10 @@ LEAST_KNOWN = 0.8  # of the span's samples
 PADDING = 4
 EDGE_CYCLES = 0.1  # in the span. Noise moves a tone's frequency by less than this
 INSIDE = 1e-6  # so that the wire's rounding leaves a tone in its band
+NEAR_HALF = 0.45  # of a beat. A faster swing may itself be what keeps that beat
 TONES = 4  # the largest of a band, which are told apart so that one can be shelved
 LARGEST = 1e6
+FIELDS = {"MW": "mw", "Mvar": "mvar", "%": "voltage_kv"}  # of `Readings`, by unit
 REVISED_WITHIN_S = 90  # a window that is older than this follows a correction of the clock
 ROW = np.dtype(
     [
@@ -41,7 +46,7 @@ MOST_BYTES = MOST_LIMITS * ROW.itemsize
 class BandSize(NamedTuple):
     end: int  # of the span
     size: float
-    up_to_hz: float  # half the rate of the terminal's samples
+    up_to_hz: float  # half of the terminal's values a second
     tones: list[tuple[float, float]]  # the frequency and size of each, the largest first
 
     def without(self, bands: Sequence[tuple[float, float]]) -> "BandSize":
@@ -63,12 +68,22 @@ def span_s(limit: Limit) -> int:
     return min(max(STEP_S * math.ceil(CYCLES / limit.from_hz / STEP_S), SPANS_S[0]), SPANS_S[1])
 
 
-def measure(limit: Limit, end: int, values: Floats, rate: int) -> BandSize | None:
-    """None if the samples cannot tell."""
-    known = np.isfinite(values)
-    if known.mean() < LEAST_KNOWN or limit.from_hz >= rate / 2:
+def measure(
+    limit: Limit, end: int, values: Floats, rate: int, stated_rate: float = math.inf
+) -> BandSize | None:
+    """Of the newest values. None if they cannot tell.
+
+    A source that has fewer values than rows mirrors each swing above half of its own rate.
+    """
+    known, count = np.isfinite(values), span_s(limit) * rate
+    if known[-count:].mean() < LEAST_KNOWN or limit.from_hz >= min(rate, stated_rate) / 2:
         return None
-    values, taper = bridged(values, known), hann(len(values))
+    values = bridged(values, known)
+    beat_hz = float(value_rates(values[None, known.argmax() :], rate)[0])
+    is_guessed = beat_hz < 0.9 * min(rate, stated_rate)
+    own_rate = beat_hz if is_guessed else min(rate, stated_rate)
+    are_held = own_rate < rate and is_held(values, own_rate, rate)
+    taper = hann(len(values := values[-count:]))
     if limit.unit == "%":
         if values.min() <= LIVE_SHARE * values.max():  # it is dead, or has been switched
             return None
@@ -83,9 +98,19 @@ def measure(limit: Limit, end: int, values: Floats, rate: int) -> BandSize | Non
     hz = np.add.reduceat(power * np.fft.rfftfreq(count, 1 / rate), troughs) / (squares + 1e-300)
     within = hz.clip(limit.from_hz * (1 + INSIDE), limit.to_hz * (1 - INSIDE))
     inside = abs(hz - within) <= EDGE_CYCLES * rate / len(values)
+    if own_rate < rate:
+        is_image = hz > own_rate / 2 + EDGE_CYCLES * rate / len(values)
+        if is_guessed:  # a load that switches to a beat looks alike, but mirrors no larger swing
+            folded_hz = abs((hz + own_rate / 2) % own_rate - own_rate / 2)
+            is_image &= squares < squares[abs(hz - folded_hz[:, None]).argmin(1)]
+        inside &= ~is_image
+        if limit.from_hz >= own_rate / 2 and squares[inside].sum() <= squares[is_image].sum():
+            return None
+        for at in np.flatnonzero(inside & (hz < (NEAR_HALF if is_guessed else 0.5) * own_rate)):
+            squares[at] /= filled_share(are_held, hz[at], own_rate, rate) ** 2
     hz, squares = within[inside], squares[inside]
     tones = [(float(hz[at]), math.sqrt(squares[at])) for at in np.argsort(-squares)[:TONES]]
-    return BandSize(end, math.sqrt(squares.sum()), rate / 2, tones)
+    return BandSize(end, math.sqrt(squares.sum()), own_rate / 2, tones)
 
 
 class BandMeter:
@@ -93,60 +118,71 @@ class BandMeter:
 
     def __init__(self, limits: Iterable[Limit]) -> None:
         self.sizes = b""  # of the last window that it has measured
-        self._limits, self._end = list(limits), 0
-        self._taken: list[tuple[Limit, Floats, int]] | None = None
-        self._rows: dict[tuple[str, ...], dict[str, list[int]]] = {}
+        self._limits, self._end, self._has_readings = list(limits), 0, False
+        self._taken: list[tuple[Limit, Floats, int, float]] | None = None
+        self._terminals: list[str] = []
+        self._copies: Mapping[str, Iterable[str]] = {}
+        self._rows: list[list[int]] = []  # among those terminals, of each limit
 
     def take(self, end: int, readings: Sequence[Readings]) -> None:
         """`readings` reach up to that time. A window that is looked at again is left out."""
         if not self._limits or 0 <= self._end - end <= REVISED_WITHIN_S:
             return
-        self._end, self._taken = end, []
-        self._rows = {
-            own.terminals: self._rows.get(own.terminals) or _rows_of(own.terminals)
-            for own in readings
-        }
-        for limit in self._limits:
-            name = folded(limit.terminal)
-            rows = (
-                (own, row) for own in readings for row in self._rows[own.terminals].get(name, ())
+        self._end, self._taken, self._has_readings = end, [], bool(readings)
+        places = [(own, row) for own in readings for row in range(len(own.terminals))]
+        terminals = [name for own in readings for name in own.terminals]
+        copies = readings[0].copies if readings else {}
+        if (terminals, copies) != (self._terminals, self._copies):
+            index, self._terminals, self._copies = (
+                TerminalIndex(terminals, copies),
+                terminals,
+                copies,
             )
-            for own, row in rows:
-                if (values := _signal(limit, own, row)) is not None:
-                    newest = values[-span_s(limit) * own.rate :].astype(np.float64)
-                    self._taken.append((limit, newest, own.rate))
+            self._rows = [index.rows(limit.terminal) for limit in self._limits]
+        for limit, rows in zip(self._limits, self._rows, strict=False):
+            for own, row in (places[at] for at in rows):
+                if (sent := _sent(limit, own, row)) is not None:
+                    name = own.owners[row] if limit.unit == "%" else own.terminals[row]
+                    stated_rate = own.rate_of(FIELDS[limit.unit], name)
+                    self._taken.append((limit, sent.copy(), own.rate, stated_rate))
 
     def problems(self) -> list[str]:
-        sent = [name for names in self._rows for name in names]
-        known = {name for rows in self._rows.values() for name in rows}
-        unmet = (each.terminal for each in self._limits if folded(each.terminal) not in known)
-        name = next(unmet, None) if self._rows else None
+        met = {
+            limit.terminal for limit, rows in zip(self._limits, self._rows, strict=False) if rows
+        }
+        unmet = (each.terminal for each in self._limits if each.terminal not in met)
+        name, sent = next(unmet, None) if self._has_readings else None, self._terminals
         return [f"`limits` names {name!r}, but the streams' terminals are {sent}"] if name else []
 
     def tend(self) -> None:
         if self._taken is None:
             return
         found: dict[int, BandSize] = {}
-        for limit, values, rate in self._taken:  # of two terminals with one name, the larger
-            own, other = measure(limit, self._end, values, rate), found.get(key := key_of(limit))
+        for limit, sent, rate, stated_rate in self._taken:  # of two with one name, the larger
+            own = measure(limit, self._end, _believable(limit, sent, rate), rate, stated_rate)
+            other = found.get(key := key_of(limit))
             if own and (other is None or own.size > other.size):
                 found[key] = own
         self.sizes, self._taken = encode(found), None
 
 
-def _rows_of(terminals: Sequence[str]) -> dict[str, list[int]]:
-    rows: dict[str, list[int]] = {}
-    for row, name in enumerate(terminals):
-        rows.setdefault(folded(name), []).append(row)
-    return rows
-
-
-def _signal(limit: Limit, own: Readings, row: int) -> Floats | None:
-    if limit.unit != "%":
-        return np.asarray((own.mw if limit.unit == "MW" else own.mvar)[row])
-    if own.voltage_kv is None or not own.owners or own.owners[row] not in own.stations:
+def _sent(limit: Limit, own: Readings, row: int) -> Floats | None:
+    """[quantity, sample]: the terminal's voltage, or else what `power_of` gave for it."""
+    if limit.unit == "%" and own.voltage_kv is not None and own.owners[row] in own.stations:
+        return own.voltage_kv[None, own.stations.index(own.owners[row])]
+    if own.power is None:
         return None
-    return np.asarray(own.voltage_kv[own.stations.index(own.owners[row])])
+    return own.power[2:3, row] if limit.unit == "%" else own.power[:, row]
+
+
+def _believable(limit: Limit, sent: Floats, rate: int) -> Floats:
+    """Mended as the detector's signals are, but at the stream's own rate."""
+    if limit.unit != "%":
+        return np.asarray(
+            believable_power(sent[:, None], rate)[int(limit.unit == "Mvar"), 0], float
+        )
+    mend_spikes(kv := np.where(sent > 0, sent, np.nan).astype(np.float32)[None])
+    return np.asarray(kv[0, 0], float)
 
 
 def encode(sizes: dict[int, BandSize]) -> bytes:

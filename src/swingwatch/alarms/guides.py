@@ -7,7 +7,7 @@ from swingwatch.alarms.rules import MONITOR_KINDS, Level
 from swingwatch.config import GatewaySettings
 from swingwatch.config.desk import CallOut, Guide
 from swingwatch.events.words import Names, area_names
-from swingwatch.phasor.names import folded
+from swingwatch.phasor.terminal_names import TerminalIndex
 
 MOST_GUIDES = 5  # on one alarm
 
@@ -28,8 +28,9 @@ def guides_for(alarm: Alarm, settings: GatewaySettings, names: Names) -> list[Ad
     is_swing = alarm.confirmed and alarm.kind not in (*MONITOR_KINDS, "split")
     areas = alarm.source_areas[:1] if is_swing else alarm.areas
     modes = [] if alarm.kind == "forced" or alarm.terminal else _modes_of(alarm, settings)
-    guides, at = settings.guides, _terminal_of(alarm)
-    own = [g for g in guides if g.terminal and (g.area, folded(g.terminal)) == at]
+    guides, (at, terminal) = settings.guides, _terminal_of(alarm) or (None, "")
+    own = [g for g in guides if g.terminal and g.area == at]
+    own = [own[row] for row in TerminalIndex(g.terminal or "" for g in own).rows(terminal)]
     own += [g for g in guides if g.mode in modes]
     own += [g for area in areas for g in guides if g.area == area and not g.terminal]
     shown = [as_advice(each, names) for each in own]
@@ -59,12 +60,12 @@ def is_for(route: CallOut, alarm: Alarm, settings: GatewaySettings) -> bool:
     about = "monitor" if alarm.kind in MONITOR_KINDS else "grid"
     if alarm.rank < Level[route.level.upper()] or route.about not in ("anything", about):
         return False
-    _, terminal = _terminal_of(alarm) or (None, None)
+    _, terminal = _terminal_of(alarm) or (None, "")
     return (
         not (route.modes or route.areas or route.terminals)
         or not {*alarm.areas, *alarm.source_areas}.isdisjoint(route.areas)
         or not set(_modes_of(alarm, settings)).isdisjoint(route.modes)
-        or any(folded(each) == terminal for each in route.terminals)
+        or bool(terminal and TerminalIndex(route.terminals).rows(terminal))
     )
 
 
@@ -75,5 +76,5 @@ def _modes_of(alarm: Alarm, settings: GatewaySettings) -> list[str]:
 
 def _terminal_of(alarm: Alarm) -> tuple[int, str] | None:
     if alarm.terminal:
-        return alarm.areas[0], folded(alarm.terminal)
-    return (alarm.source.area, folded(alarm.source.terminal)) if alarm.source else None
+        return alarm.areas[0], alarm.terminal
+    return (alarm.source.area, alarm.source.terminal) if alarm.source else None

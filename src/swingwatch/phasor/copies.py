@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Hashable, Iterable, Sequence
 from functools import lru_cache, partial
+from itertools import combinations
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,7 +15,8 @@ from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.fingerprints import LEAST_ALIKE, MOST_TRIED, glances, in_steps, with_a_match
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.same_as import Row, repeated
-from swingwatch.phasor.track import SensorKey, Stations, Track, sensor_keys
+from swingwatch.phasor.terminal_names import CopiedNames, cut
+from swingwatch.phasor.track import SensorKey, Stations, Track, counted, sensor_keys
 
 # One concentrator may round to whole numbers what the other sends in floating point.
 STATION_SLACK = 0.0011, 0.001, 0.0  # Hz, radians and kV
@@ -79,8 +81,8 @@ class Copies:
 
     def __init__(self) -> None:
         self.distinct: set[Hashable] = set()  # the keys whose rows differed when last compared
-        # The lines that the settings name. With None, a renamed copy's lines stay under both names.
-        self.named: Container[str] | None = None
+        self.joins_lines = False  # or an undeclared copy's lines stay under both names
+        self.line_names = CopiedNames()
         self._firsts: dict[tuple[str, Pmu], Pmu] = {}  # by a stream and its own key
         self._last_seen: object = None  # the layouts, and the count of `_firsts`, behind the next
         self.has_copies = False  # in the last span
@@ -213,6 +215,7 @@ class Copies:
     def _drop_repeats(self, kept: Sequence["_Kept"], originals: Container[str]) -> None:
         """Two copies' lines are one if their currents have one name."""
         stations, lines = list[tuple[list[int], int, Row]](), list[tuple[list[int], int, Row]]()
+        named = defaultdict[Hashable, list[tuple[str, Row]]](list)
         for own in kept:
             layout = own.track.layout
             pmus = self.identities(own.stream, layout, originals)
@@ -220,13 +223,22 @@ class Copies:
                 row = Row(pmus[at], own.values[:, at], bool(layout.mapped[at].original))
                 stations.append((own.rows, at, row))
             for line in own.lines:
-                at, (name, repeat) = layout.terminal_stations[line], own.track.terminal_keys[line]
-                if self.named is not None or pmus[at] in originals:
-                    station = layout.mapped[at]
-                    current = pmus[at], name.removeprefix(station.station.name), repeat
-                    is_named = name in (self.named or ())
-                    row = Row(current, own.power[:, line], bool(station.original), is_named)
+                at, name = layout.terminal_stations[line], layout.terminal_names[line]
+                if self.joins_lines or pmus[at] in originals:
+                    station, current = layout.mapped[at], _currents_of(layout)[line]
+                    row = Row((pmus[at], current), own.power[:, line], bool(station.original))
                     lines.append((own.lines, line, row))
+                    named[row.identity].append((name, row))
+                    if station.original:  # which may never have been heard
+                        original = station.original + name.removeprefix(station.station.name)
+                        self.line_names.note(name, original, are_one=True)
+        for (name, one), (other_name, other) in (
+            pair for alike in named.values() for pair in combinations(alike, 2)
+        ):
+            is_declared = one.is_declared or other.is_declared
+            if is_declared or _in_common(one.values, other.values)[0].size:
+                are_one = is_declared or _agree(one.values, other.values, POWER_SLACK)
+                self.line_names.note(name, other_name, are_one)
         for found, swings, slack in (
             (stations, {0: STATION_SLACK[0], KV: KV_SLACK}, STATION_SLACK),
             (lines, dict(enumerate(POWER_SLACK)), POWER_SLACK),
@@ -292,8 +304,19 @@ def _is_copy(one: NDArray[Any], other: NDArray[Any]) -> bool:
 
 def _lines_of(track: Track, pmus: Sequence[Hashable]) -> list[Hashable]:
     """A renamed copy's fill no gaps, as they may be those of another bay on the same voltage."""
-    stations = track.layout.terminal_stations.tolist()
-    return [(pmus[at], key) for at, key in zip(stations, track.terminal_keys, strict=True)]
+    lines = zip(track.layout.terminal_stations.tolist(), _currents_of(track.layout), strict=True)
+    own = _pmus_of(track.layout)
+    return [(pmus[at], own[at].name, current) for at, current in lines]
+
+
+@lru_cache(maxsize=64)
+def _currents_of(layout: Layout) -> list[tuple[str, int]]:
+    """Each line within its station, the same whether or not a CFG-2 frame has cut its name."""
+    found = []
+    for own in layout.mapped:
+        names = (cut(own.station.phasors[line.current].name) for line in own.wiring.lines)
+        found += counted(name.removeprefix(cut(own.station.name)) for name in names)
+    return found
 
 
 class _Rest(Stations):

@@ -35,12 +35,27 @@ def believable_terminals(
     metered: Flags | None = None,
     wanted: slice = EVERY_QUANTITY,
 ) -> Floats:
-    """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where held.
+    """As `believable_power`, at RATE_HZ."""
+    if not (own := believable_power(readings, rate, keeps_zeros, metered, wanted)).size:
+        return np.empty((*own.shape[:2], own.shape[2] * RATE_HZ // rate))
+    angles = own.shape[1] * (wanted.stop > POWER.stop)
+    rows = resample(own.reshape(-1, own.shape[2]), rate, angles=angles)
+    return rows.reshape(len(own), -1, rows.shape[1])
+
+
+def believable_power(
+    readings: NDArray[Any],
+    rate: int,
+    keeps_zeros: bool = False,
+    metered: Flags | None = None,
+    wanted: slice = EVERY_QUANTITY,
+) -> NDArray[Any]:
+    """What `power_of` gave over whole seconds: spikes mended, and NaN where held or lost.
 
     The `metered` terminals give their power itself, which a held voltage does not spoil."""
     readings = np.ascontiguousarray(readings, np.float32)  # as frames hold them
     if not (own := readings[wanted].copy()).size:
-        return np.empty((*own.shape[:2], own.shape[2] * RATE_HZ // rate))
+        return own
     power, voltage = own[: 2 - wanted.start], own[2 - wanted.start :]
     # Where either phasor stays as it was, the other turns on, and power would seem to swing.
     repeats = np.empty((readings.shape[1], readings.shape[2] - 1), np.bool_)
@@ -61,8 +76,7 @@ def believable_terminals(
     mend_spikes(own[: 3 - wanted.start])  # all but the angle
     if stairs is not None:
         power[is_held] = stairs
-    rows = resample(own.reshape(-1, own.shape[2]), rate, angles=own.shape[1] * bool(len(voltage)))
-    return rows.reshape(len(own), -1, rows.shape[1])
+    return own
 
 
 def _are_held(values: NDArray[np.float32]) -> Flags:

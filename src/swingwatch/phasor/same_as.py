@@ -17,7 +17,6 @@ class Row(NamedTuple):
     identity: Hashable  # the same for all copies
     values: NDArray[Any]  # [quantity, instant]. The first quantity is NaN where it is unusable
     is_declared: bool  # a copy, by the map's `same_as`
-    is_named: bool = False  # by the settings, so it never gives way to a copy that is not
 
 
 def repeated(
@@ -34,7 +33,7 @@ def repeated(
     for at, row in enumerate(rows):
         alike[row.identity].append(at)
     for own in (own for own in alike.values() if len(own) > 1):
-        own.sort(key=lambda n: (not rows[n].is_named, rows[n].is_declared, -rows[n].values.size))
+        own.sort(key=lambda n: (rows[n].is_declared, -rows[n].values.size))
         first, *others = own
         for at in others:
             kept, row = rows[first], rows[at]
@@ -42,7 +41,7 @@ def repeated(
                 continue
             if _covers(kept.values, row.values, slack):
                 yield at
-            elif row.is_named >= kept.is_named and _covers(row.values, kept.values, slack):
+            elif _covers(row.values, kept.values, slack):
                 yield first
                 first = at  # a third copy is compared with this one
 

@@ -45,7 +45,8 @@ def readings(end, signals, rate=30):
     t = end - 28 + np.arange(28 * rate) / rate
     mw = np.array([400 + each(t) for each in signals.values()], np.float32)
     kv = 200 + (mw - 400) / 50
-    return [Readings(rate, (*signals,), (*signals,), None, None, kv, mw, 0 * mw, (*signals,))]
+    names, power = (*signals,), np.array([mw, 0 * mw + 30, kv, 0 * mw + np.sin(t)])
+    return [Readings(rate, names, names, None, None, kv, *power[:2], names, power=power)]
 
 
 class Desk:

@@ -36,6 +36,7 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.names import folded, numbered
 from swingwatch.phasor.quality import SPIKING_S
+from swingwatch.phasor.terminal_names import TerminalIndex
 from swingwatch.record import Record
 from swingwatch.system.files import write_durably
 
@@ -200,6 +201,13 @@ async def _looks(area: int, times_s: list[int], archive: Archive) -> AsyncGenera
             yield {at_s: (look, is_awaited)}
 
 
+def _mw_of(terminal: str, mw: Mapping[str, float]) -> float:
+    if folded(terminal) in mw:
+        return mw[folded(terminal)]
+    rows = TerminalIndex(mw).rows(terminal)
+    return [*mw.values()][rows[0]] if len(rows) == 1 else np.nan
+
+
 def _period(
     context: NodeContext,
     times_s: list[int],
@@ -221,7 +229,7 @@ def _period(
     for path in paths if times_s else ():
         total_mw = np.zeros(len(times_s))
         for end in path.terminals:
-            mw = np.array([look.get(folded(end.terminal), np.nan) for look in powers[end.area]])
+            mw = np.array([_mw_of(end.terminal, look) for look in powers[end.area]])
             total_mw += end.sign * mw
             if np.isnan(mw[-1]):
                 flows.unread[path.name] = f"{end.terminal} in area {end.area}"
@@ -272,6 +280,9 @@ async def _look(archive: Archive, area: int, at_s: int) -> _Look | None:
         for name, mw in zip(map(folded, terminals.names), terminals.mw, strict=True):
             is_clear = name not in look.mw and np.isfinite(mw).any()  # two may have one name
             look.mw[name] = float(np.nanmean(mw)) if is_clear else np.nan
+        for name, copies in buffer.readings(*span)[0].copies.items():
+            for copy in map(folded, copies if folded(name) in look.mw else ()):
+                look.mw.setdefault(copy, look.mw[folded(name)])
     return look
 
 

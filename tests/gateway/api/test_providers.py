@@ -283,6 +283,13 @@ async def test_sessions_end_when_a_group_or_the_provider_is_taken_away(rig, oper
     assert await role_of(rig, token) == role
 
 
+def test_the_groups_rights_are_noted_before_a_new_gateway_has_its_folder(tmp_path):
+    settings = SimpleNamespace(oidc=OpenId(issuer="https://id", client_id="us", operators=["desk"]))
+    context = SimpleNamespace(data_dir=tmp_path / "data" / "gateway-0")
+    assert not sign_in._end_ungranted(SimpleNamespace(context=context, settings=settings))
+    assert b"desk" in (context.data_dir / sign_in.GRANTS_FILE).read_bytes()
+
+
 async def test_an_access_token_that_has_run_out_ends_no_session(rig):
     rig.provider.said |= {"refresh_token": "", "expires_in": 30}
     token = (await signing_in(rig, groups=["desk"]))["token"]

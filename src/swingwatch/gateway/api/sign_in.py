@@ -137,6 +137,7 @@ def _end_ungranted(gateway: Gateway) -> bool:
     before = msgspec.json.decode(saved, type=set[tuple[str, str, str]]) if saved else set()
     has_ended = bool(before - grants or not oidc) and end_sessions(path.parent, lambda _: True)
     if before != grants:
+        path.parent.mkdir(0o700, parents=True, exist_ok=True)  # at a gateway's first start
         write_durably(path, with_checksum(msgspec.json.encode(grants)))
     return has_ended
 

@@ -94,6 +94,7 @@ async def test_ny3_a_gateway_gives_up_a_liars_waveforms_and_draws_the_others(
 @pytest.mark.slow
 async def test_ny3_slow_batches_bury_nothing_that_was_stored_before(rig, monkeypatch, unpacked):
     await rig.store(0, 5)
+    await rig.stop("area-0")  # a store keeps one link for each area
     await put(rig, *(slow_batch(0, rig.origin_s - n, rig.origin_s + 5) for n in range(1, 21)))
     monkeypatch.setattr(batches, "LONGEST_READ_S", 0.5)
     monkeypatch.setattr(reader, "PAGE_S", 2)

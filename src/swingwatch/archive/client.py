@@ -252,7 +252,7 @@ class Archive:
                 found = joined(found + reader.claims)
                 expected += unproven(page, reader.copies)
                 if reader.is_overfull:
-                    doubt = f"it stored over {PAGE_BYTES >> 30} GiB for one minute"
+                    doubt = f"it stored over {PAGE_BYTES >> 30} GiB for one minute, or slow batches"
                 elif lacks(page, reader):
                     doubt = self._silence(reader.copies.heard) or doubt
                 yield start_s, end_s, end_s, reader.take_part()

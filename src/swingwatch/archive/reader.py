@@ -40,7 +40,7 @@ PAGE_BYTES = 8 << 30  # bounds the work that a liar can cause. An area cannot re
 # After this much, the rest is read in the order in which it was stored, so that an area that has
 # been taken over cannot bury what it stored before. An honest minute must fit on either side.
 SOUND_BYTES = PAGE_BYTES // 2
-PAGE_S = 120  # of unpacking count as much as PAGE_BYTES. Frames go much faster
+PAGE_S = 120  # of the processor's time to unpack, likewise in two halves. 2,000 PMUs take 5 s
 FETCH_COST_BYTES = 1 << 20  # what asking for one more batch counts as
 
 
@@ -53,13 +53,18 @@ class PageReader:
         self.claims: list[Claim] = []
         self._half, self._span, self._part = half, ALL_TIME, Contents([], [])
         self._part_bytes = self._page_bytes = self._bad_batches = 0
+        self._page_s = 0.0
         # The latest of a pair's batches, since several of the other half's may echo each.
         self._unpacked = OrderedDict[BatchName, tuple[Contents, int]]()
         self._unpacked_bytes, self._has_echoes = 0, False
 
     @property
     def is_overfull(self) -> bool:
-        return self._page_bytes > PAGE_BYTES
+        return self._page_bytes > PAGE_BYTES or self._page_s > PAGE_S
+
+    @property
+    def _is_sound(self) -> bool:
+        return self._page_bytes <= SOUND_BYTES and self._page_s <= PAGE_S / 2
 
     @property
     def settled_ms(self) -> int:
@@ -79,9 +84,9 @@ class PageReader:
             if self.is_overfull:
                 copies.unfetched.add(copies.pending.popleft())
             elif batch := await copies.take():
-                was_sound = self._page_bytes <= SOUND_BYTES
+                was_sound = self._is_sound
                 await self._unpack(batch)
-                if was_sound and self._page_bytes > SOUND_BYTES:
+                if was_sound and not self._is_sound:
                     copies.put_first_stored_first()
                 await asyncio.sleep(0)
         self.claims = joined(self.claims)
@@ -125,7 +130,7 @@ class PageReader:
         try:
             yield
         finally:
-            self._page_bytes += round(PAGE_BYTES * (time.thread_time() - started_s) / PAGE_S)
+            self._page_s += time.thread_time() - started_s
 
     def _unpack_anew(self, batch: Batch) -> Contents:
         with self._timed():

@@ -74,10 +74,10 @@ def test_a_cause_that_no_pmu_meters_is_found_in_a_table_of_scada(tmp_path):
 @pytest.mark.parametrize(
     ("text", "words"),
     [
-        ("Time,Dam\n2026-06-01 10:00:00,5\n", "needs its offset"),
-        ("Time,Dam\n46174.5,5\n", "Unix seconds"),
-        ("Time,Dam\n1780272000,high\n", "no column of numbers"),
-        ("", "No columns"),
+        ("Time,Dam\n2026-06-01 10:00:00,5\n2026-06-01 10:05:00,6\n", "needs its offset"),
+        ("Time,Dam\n46174.5,5\n46174.6,6\n", "Unix seconds"),
+        ("Time,Dam\n1780272000,high\n1780272300,low\n", "no column of numbers"),
+        ("", "it is empty"),
     ],
 )
 def test_a_table_that_cannot_be_read_is_named(tmp_path, text, words):

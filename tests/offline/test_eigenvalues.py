@@ -71,9 +71,11 @@ def test_a_pair_by_frequency_alone_says_if_it_is_in_doubt(tmp_path):
     ("lines", "words"),
     [
         (["hz,zeta", "1,2"], "columns real and imag"),
-        (["real,imag,G1", "-0.1,2,big"], "line 2: 'big' under 'g1' is not a number"),
+        (["real,imag,G1", "-0.1,2,big", "-0.1,3,1"], "line 2: 'big' under 'g1' is not a number"),
         (["real,imag", "(0.1),2"], "'.0.1.' under 'real' may be negative"),
         (["Case 7", "", "real;imag", "-0,1;big"], "line 4: 'big' under 'imag'"),
+        (["real,imag", "-0.1+2j,2"], "must not be complex"),
+        (["real,imag (Hz)", "-0.1,2"], "columns real and imag"),
         (["real,imag", "-0.1,nan"], "is not a number"),
         (["real,imag", "-0,1,2,5"], "line 2: it has 4 cells"),
         (["real,imag,G1,g1", "-0.1,2,1,1"], "no heading twice"),
@@ -92,8 +94,11 @@ def test_a_bad_table_is_refused_with_the_reason(tmp_path, lines, words):
         ["name\treal\timag\tNorth", "NS\t-0.1\t2.5\t0.3-0.1j"],
         ["Winter peak", "sep=,", "name,real,imag,North", "  ", " NS\0,-0.1,2.5,(0.3-0.1j)"],
         ["name,real,imag,North,Remarks", "NS,-0.1,2.5,0.3-0.1j,checked"],
+        ["State,name,Real,Imag,Damping [%],North", "speed of unit 1,NS,-0.1,2.5,4,0.3-0.1j"],
+        ["name,Real (1/s),Imag. [rad/s],North", "NS,\N{MINUS SIGN}0.1,2.5j,0.3-0.1j"],
+        ["name,real,imag,North,,", "NS,-0.1,2.5,0.3-0.1j,,,", "Total,-0.1,2.5,,,"],
     ],
-    ids=["semicolons", "tabs", "title", "remarks"],
+    ids=["semicolons", "tabs", "title", "remarks", "ni10_words", "ni10_units_and_j", "ni10_totals"],
 )
 def test_a_table_is_read_alike_however_a_spreadsheet_has_saved_it(tmp_path, lines):
     plain = read_eigenvalues(table(tmp_path, "name,real,imag,North", "NS,-0.1,2.5,0.3-0.1j"))

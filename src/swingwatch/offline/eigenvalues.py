@@ -2,7 +2,9 @@
 
 import cmath
 import csv
+import logging
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -23,13 +25,26 @@ from swingwatch.phasor.names import folded, printable, shown, some_of
 from swingwatch.record import Mode, Record
 
 POLE, FIGURES, NAME = ("real", "imag"), ("frequency_hz", "damping_pct"), "name"
-NO_PLACES = {*POLE, *FIGURES, NAME, "note", "notes", "comment", "comments", "remarks"}
+# As tools head them. Another unit would make it another number.
+_SPELLINGS = {
+    "real": r"(real|re|sigma)( part)?( (1/s|1/sec|rad/s))?",
+    "imag": r"(imag|imaginary|im|omega)( part)?( (1/s|rad/s|rad/sec))?",
+    "frequency_hz": r"(damped )?(f|freq|frequency) hz",
+    "damping_pct": r"(damping|zeta)( ratio)? (pct|%)",
+}
+_NO_PLACE = re.compile(
+    r"|name|notes?|comments?|remarks|mode|index|no|#|real|imag|(\w+ )?(freq|damping).*"
+)
+_NUMERIC = re.compile(r"[-+(. ]*\d[-+\d.,eEij) ]*")
+_SUMMARY = re.compile(r"(grand |sub)?totals?|sum|average|mean")
 MOST_ROWS, MOST_TITLE_LINES = 100_000, 50
 BAND_HZ = 0.05, 15.0
 MOST_PCT = 30  # a mode that is better damped dies too soon to be measured
 WORTH_LISTING_PCT = 10  # A mode that only the model has is listed if its damping is under this.
 # The default span of records. It is short, since a model describes one operating point.
 SPAN_S = 600
+
+log = logging.getLogger(__name__)
 
 
 class ModelMode(NamedTuple):
@@ -96,10 +111,16 @@ def _header_of(path: Path) -> tuple[int, str] | None:
     with suppress(OSError, csv.Error), path.open(encoding="utf-8-sig", errors="replace") as file:
         top = file.read(1 << 20).split("\n")[:MOST_TITLE_LINES]
         for (above, line), delimiter in product(enumerate(top), ",;\t"):
-            headings = {folded(cell) for cell in next(csv.reader([line], delimiter=delimiter))}
+            headings = {*map(_heading, next(csv.reader([line], delimiter=delimiter)))}
             if headings >= {*POLE} or headings >= {*FIGURES}:
                 return above, delimiter
     return None
+
+
+def _heading(cell: str) -> str:
+    words = " ".join(re.sub(r"[][()_.,]", " ", folded(cell)).split())
+    known = (name for name, forms in _SPELLINGS.items() if re.fullmatch(forms, words))
+    return next(known, folded(cell))
 
 
 def read_eigenvalues(path: Path) -> list[ModelMode]:
@@ -116,17 +137,28 @@ def read_eigenvalues(path: Path) -> list[ModelMode]:
             headings, *rows = islice(table, MOST_ROWS + 2)
         except csv.Error as error:
             raise UserError(f"{path}: {error}") from None
-    if len(rows) > MOST_ROWS or len({*map(folded, headings)}) < len(headings):
+    headings = [*map(_heading, headings)]
+    if len(rows) > MOST_ROWS or len(set(named := [*filter(None, headings)])) < len(named):
         raise UserError(f"{path} may have {MOST_ROWS} rows, and no heading twice")
-    modes: list[ModelMode] = []
+    by_line = {}
     for line, row in enumerate(rows, above + 2):
-        if not any(row := [cell.strip() for cell in row]):
+        row = [cell.strip() for cell in row]
+        if not any(row) or _SUMMARY.fullmatch(folded(row[0])):
             continue
-        if len(row) != len(headings):
+        if len(row) < headings.index(named[-1]) + 1 or any(row[len(headings) :]):
             raise UserError(f"{path}, line {line}: it has {len(row)} cells, not {len(headings)}")
+        by_line[line] = dict(zip(headings, row, strict=False))
+    decimal_mark = "." if delimiter == "," else ","
+    places = [heading for heading in named if not _NO_PLACE.fullmatch(heading)]
+    texts = {p: [cells[p] for cells in by_line.values() if cells[p]] for p in places}
+    if words := [p for p in places if not any(_NUMERIC.fullmatch(text) for text in texts[p])]:
+        log.warning(
+            "%s: columns are not used, as they hold no shape: %s", path.name, some_of(words)
+        )
+    modes: list[ModelMode] = []
+    for line, cells in by_line.items():
         try:
-            cells = dict(zip(map(folded, headings), row, strict=True))
-            modes += _modes_in(cells, line, decimal_mark="." if delimiter == "," else ",")
+            modes += _modes_in(cells, line, decimal_mark, [p for p in places if p not in words])
         except UserError as error:
             raise UserError(f"{path}, line {line}: {error}") from None
     if not modes:
@@ -137,9 +169,12 @@ def read_eigenvalues(path: Path) -> list[ModelMode]:
     return modes
 
 
-def _modes_in(cells: dict[str, str], line: int, decimal_mark: str) -> Iterator[ModelMode]:
+def _modes_in(
+    cells: dict[str, str], line: int, decimal_mark: str, places: list[str]
+) -> Iterator[ModelMode]:
     def number(heading: str) -> complex:
         text = cells[heading].replace(" ", "").replace(decimal_mark, ".")
+        text = text.replace("\N{MINUS SIGN}", "-").removesuffix("%" * (heading == FIGURES[1]))
         # Python brackets a complex number, but a spreadsheet brackets a negative one.
         if text.startswith("(") and not text.endswith("j)"):
             raise UserError(
@@ -151,14 +186,20 @@ def _modes_in(cells: dict[str, str], line: int, decimal_mark: str) -> Iterator[M
                 return value
         raise UserError(f"{shown(cells[heading])} under {shown(heading)} is not a number")
 
+    def plain(heading: str) -> float:
+        if not (value := number(heading)).imag:
+            return value.real
+        if heading == "imag" and not value.real:
+            return value.imag
+        raise UserError(f"{shown(cells[heading])} under {shown(heading)} must not be complex")
+
     if cells.keys() >= {*POLE}:
-        pole = complex(*(number(heading).real for heading in POLE))
+        pole = complex(*map(plain, POLE))
         hz, pct = pole.imag / (2 * math.pi), -100 * pole.real / (abs(pole) or 1)
     else:
-        hz, pct = (number(heading).real for heading in FIGURES)
+        hz, pct = map(plain, FIGURES)
     if BAND_HZ[0] <= hz <= BAND_HZ[1] and pct < MOST_PCT:
-        places = (h for h, text in cells.items() if text and h and h not in NO_PLACES)
-        shape = {place: number(place) for place in places}
+        shape = {place: number(place) for place in places if cells[place]}
         yield ModelMode(printable(cells.get(NAME, "")) or f"line {line}", pct, Shaped(hz, shape))
 
 

@@ -25,6 +25,12 @@ STEADY = 1 + 4 * MOST_NOISE  # noise spreads over four times its deviation, or m
 LOW_NOISE = 0.001  # the same, of one that is suspect for being so low
 # A frequency that moves by less from sample to sample, and in all, is not taken from noise.
 SMOOTH_STEP_HZ, SMOOTH_RANGE_HZ = 0.003, 0.5
+# The same for its steps' spectrum, at a rank that coloured noise reaches but no swing does.
+SMOOTH_FLOOR_HZ, FLOOR_QUANTILE = 0.0056, 0.8
+TONE_BINS = 7  # a swing has most of its power in so many
+# An open line rings with its reactors so far from nominal, or jumps there as no grid can.
+RINGING_HZ, JUMP_HZ = 0.5, 0.7
+FADED, FADING, RECOVERS = 0.5, 0.9, 0.1  # of its voltage's level
 DEAD_STATIONS = (
     "stations are unwatched while their voltage is dead or noise (if a low one is live, give its"
     " rated_kv in a map)"
@@ -68,9 +74,15 @@ def lowest_rating_kv(cells: Sequence[str]) -> float:
 
 def levels_kv(kv: NDArray[Any], rate: int) -> Floats:
     """[PMU]: the highest voltage that it keeps up for most of a second, or 0."""
-    seconds = np.sort(kv.reshape(len(kv), -1, rate))  # NaN comes last
-    middles = np.take_along_axis(seconds, np.isfinite(seconds).sum(2, keepdims=True) // 2, 2)
-    return np.asarray(np.where(middles < MOST_KV, middles, 0).max((1, 2), initial=0), np.float64)
+    middles = _by_second(kv, rate)
+    return np.asarray(np.where(middles < MOST_KV, middles, 0).max(1, initial=0), np.float64)
+
+
+def _by_second(values: NDArray[Any], rate: int) -> NDArray[Any]:
+    """[row, second]: the median of the known samples."""
+    seconds = np.sort(values.reshape(len(values), -1, rate))  # NaN comes last
+    middle = np.isfinite(seconds).sum(2, keepdims=True) // 2
+    return np.take_along_axis(seconds, middle, 2)[..., 0]
 
 
 def find_dead(
@@ -103,6 +115,8 @@ def find_dead(
             level_kv = max(ratings.level_kv[row], levels_kv(own[None], rate)[0])
             is_low = own < LIVE_SHARE * level_kv
             is_off = is_low & (own < INDUCED_KV)
+        if hz is not None:
+            is_off |= _is_ringing(own, hz[row], rate)
         is_off &= own > 0  # exactly 0 may only stand for a lost value
         rest = (own > 0) & (own < np.inf) & ~is_off
         is_noise = (own == 0) | _are_noise(own, rest & is_low, LOW_NOISE)
@@ -113,7 +127,7 @@ def find_dead(
         dead.voltage[row] = is_dead = _with_the_gaps(is_off | is_noise, np.isnan(own), rate)
         # A noisy voltage may be a live one from a bad transformer. Only a sound frequency shows it.
         is_sure = is_off.any() and not ratings.has_spare[row]
-        if is_sure or hz is None or not _is_smooth(hz[row, is_dead]):
+        if is_sure or hz is None or not _is_smooth(np.where(is_dead, hz[row], np.nan)):
             dead.frequency[row] = is_dead
             dead.power[row] = is_dead & ~ratings.has_spare[row]
     return dead if dead.voltage.any() else None
@@ -129,9 +143,7 @@ def _are_noise(kv: Floats, among: Flags, most: float) -> Flags:
     if np.median(abs(np.diff(shares))) < most:
         return none
     line = bridged(kv, among)[given[0] : given[-1] + 1] / np.median(kv[given])
-    taper = hann(len(line))
-    powers = abs(fft.rfft((line - line.mean()) * taper)) ** 2 / (taper @ taper)
-    floor = np.median(powers)
+    floor = np.median(powers := _spectrum(line))
     # Lost frames spread a little of a large swing over the whole spectrum.
     is_whole = len(given) == len(line)
     return among if floor > most**2 and (is_whole or floor > powers.mean() / 3) else none
@@ -146,8 +158,44 @@ def _with_the_gaps(is_dead: Flags, is_missing: Flags, rate: int) -> Flags:
     return np.asarray(is_dead[latest] & (abs(at - latest) <= rate))
 
 
+def _is_ringing(kv: Floats, hz: NDArray[Any], rate: int) -> Flags:
+    """The seconds in which an opened line's voltage fades at a frequency of its own, and the two
+    beside them. A live voltage that dips, even in a pole slip, comes back."""
+    levels, own_hz = _by_second(np.array([kv, hz]), rate)
+    found, level = np.zeros(len(levels), np.bool_), levels_kv(kv[None], rate)[0]
+    with np.errstate(all="ignore"):  # garbage may overflow
+        is_apart = abs(own_hz[:, None] - [0, 50, 60]).min(1) > RINGING_HZ
+        is_faded = levels < FADED * level
+        edges = np.flatnonzero(np.diff(is_apart | is_faded, prepend=False, append=False))
+        for first, end in edges.reshape(-1, 2).tolist():
+            own, before = levels[first:end], max(first - 1, 0)
+            if len(own) < 2 or (own - np.fmin.accumulate(own) > RECOVERS * level).any():
+                continue
+            has_jumped = abs(own_hz[first + 1] - own_hz[before]) > JUMP_HZ and is_apart[first]
+            is_fading = own[-1] < FADING * level and own[-1] < own[0]
+            has_faded = is_apart[first] and is_faded[end - 1] and own[-1] < FADING * own[0]
+            found[before : end + 1] |= has_faded or (has_jumped and is_fading)
+    return found.repeat(rate)
+
+
 def _is_smooth(hz: NDArray[Any]) -> bool:
-    if len(hz := hz[np.isfinite(hz)]) < 2:
+    """A swing takes large steps too, but leaves most of their spectrum low."""
+    if len(given := np.flatnonzero(known := np.isfinite(hz))) < 2:
         return True
     with np.errstate(all="ignore"):  # garbage may overflow
-        return bool(np.median(abs(np.diff(hz))) < SMOOTH_STEP_HZ and np.ptp(hz) < SMOOTH_RANGE_HZ)
+        is_near = np.ptp(hz[given]) < SMOOTH_RANGE_HZ
+        if is_near and np.median(abs(np.diff(hz[given]))) < SMOOTH_STEP_HZ:
+            return True
+        powers = _spectrum(np.diff(bridged(hz, known)[given[0] : given[-1] + 1]))
+        is_tone = np.sort(powers)[-TONE_BINS:].sum() > powers.sum() / 2
+        # Lost frames spread a little of a large swing over the whole spectrum.
+        lost = 1 - len(given) / (given[-1] + 1 - given[0])
+        spread = is_tone * min(8 * lost, 0.5) * powers.mean()
+        is_clean = np.quantile(powers, FLOOR_QUANTILE) < SMOOTH_FLOOR_HZ**2 + spread
+        return bool(len(powers) > 4 * TONE_BINS and is_clean and (is_near or is_tone))
+
+
+def _spectrum(values: Floats) -> Floats:
+    """White noise has its variance in each bin."""
+    taper = hann(len(values))
+    return np.asarray(abs(fft.rfft((values - values.mean()) * taper)) ** 2 / (taper @ taper))

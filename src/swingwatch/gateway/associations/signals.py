@@ -1,25 +1,26 @@
 """The signals that a damping may go with, by the half hour: terminals, and columns of SCADA."""
 
-import warnings
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import pandas as pd
 from numpy.typing import NDArray
 
 from swingwatch.arrays import Floats
 from swingwatch.errors import UserError
-from swingwatch.gateway.associations.terminals import MOST_MW, Period
-from swingwatch.phasor.names import printable, shown
+from swingwatch.gateway.associations.scada import read_scada
+from swingwatch.gateway.associations.terminals import Period
+from swingwatch.phasor.names import shown, some_of
 
 HOUR_S, HALF_S = 3600, 1800
 LAGS = 0, 1, 3  # half hours. An estimate lags by about 20 minutes, with a long tail
 MOST_SIGNALS = 100_000  # which take 720 MB for a month. Each area has an equal share
 SCADA_FOLDER = "scada"  # in a gateway's own folder, or in a study's
-MOST_SCADA_COLUMNS, MOST_SCADA_BYTES = 10_000, 1 << 28  # in all, and of one file
+MOST_SCADA_COLUMNS = 10_000
+MOST_DIFFERING = 2  # half hours. Files that follow each other may share one at each end
+SHOWN = 20  # columns in one problem
 
 
 class Signal(NamedTuple):
@@ -68,19 +69,43 @@ class Signals:
                 self._counts[rows, half] += 1
 
     def add_scada(self, folder: Path) -> None:
-        """A file that cannot be read is named among the problems. Of two files that have a column
-        for the same time, the later by name counts."""
+        """Each file or column that is not used is named among the problems. Of two files that have
+        a column for the same time, the later by name counts."""
+        files: dict[str, str] = {}  # by column
         for path in sorted(folder.glob("*.[cC][sS][vV]")):
             try:
-                table = read_scada(path)
+                columns, problems = read_scada(path)
+                for name, times_s, mw in columns:
+                    if self._add_column(name, times_s, mw) > MOST_DIFFERING:
+                        problems[f"replace other values, as of {shown(files[name])}"].append(name)
+                    files[name] = path.name
             except UserError as error:
                 self.problems.append(f"{shown(path.name)} was not used: {error}.")
                 continue
-            means = table.groupby((table.index - self.from_s) // HALF_S).mean()
-            means = means[(means.index >= 0) & (means.index < self._sums.shape[1])].stack().dropna()
-            rows = self._rows(None, means.index.levels[1])[means.index.codes[1]]
-            halves = means.index.get_level_values(0).to_numpy(int)
-            self._sums[rows, halves], self._counts[rows, halves] = means.to_numpy(), 1
+            for what, names in problems.items():
+                self.problems.append(
+                    f"In {shown(path.name)}, columns {what}: {some_of(names, SHOWN)}."
+                )
+        rows = self._places.get(None, {}).items()
+        if idle := [n for n, row in rows if not self._counts[row, 1:].reshape(-1, 2).all(1).any()]:
+            self.problems.append(
+                "SCADA columns were not used, as they cover no hour of that span:"
+                f" {some_of(idle, SHOWN)} (see {shown(files[idle[0]])})."
+            )
+
+    def _add_column(self, name: str, times_s: Floats, mw: Floats) -> int:
+        """Returns the half hours for which it had another value."""
+        (row,), count = self._rows(None, [name]), self._sums.shape[1]
+        if len(times_s) > 1 and HALF_S < np.median(np.diff(times_s)) < 1.1 * HOUR_S:
+            times_s, mw = np.r_[times_s, times_s + HALF_S], np.r_[mw, mw]  # each lasts its hour
+        halves = ((times_s - self.from_s) // HALF_S).astype(int)
+        inside = (halves >= 0) & (halves < count) & (row >= 0)
+        sums, counts = (np.bincount(halves[inside], own, count) for own in (mw[inside], None))
+        at = counts.nonzero()[0]
+        means = sums[at] / counts[at]
+        differs = (self._counts[row, at] > 0) & ~np.isclose(self._sums[row, at], means, 0.01, 0.5)
+        self._sums[row, at], self._counts[row, at] = means, 1
+        return int(differs.sum())
 
     def hourly(self, rows: slice, hours: NDArray[np.int64], lag: int = 0) -> Floats:
         """The MW as [hour, signal], NaN where half of the hour is missing. With a `lag`, of the
@@ -89,26 +114,3 @@ class Signals:
         with np.errstate(invalid="ignore"):
             halves = (self._sums[rows] / self._counts[rows]).T
         return np.asarray((halves[firsts] + halves[firsts + 1]) / 2, float)
-
-
-def read_scada(path: Path) -> pd.DataFrame:
-    """MW by Unix seconds. A cell that is no number counts as missing."""
-    try:
-        if path.stat().st_size > MOST_SCADA_BYTES:
-            raise UserError(f"it is over {MOST_SCADA_BYTES >> 20} MiB, so split it by days")
-        with warnings.catch_warnings(action="ignore", category=pd.errors.DtypeWarning):
-            table = pd.read_csv(path, index_col=0, skipinitialspace=True)
-        times = table.index
-        if not pd.api.types.is_numeric_dtype(times):
-            if not times.astype(str).str.contains(r":\d\d(?:\.\d+)? ?(?:Z|[+-][\d:]+)$").all():
-                raise UserError("each time needs its offset, as in 2026-06-01T10:00:00+02:00")
-            since = pd.to_datetime(times, utc=True, format="ISO8601") - pd.Timestamp(0, tz="UTC")
-            times = since.total_seconds()
-    except (OSError, ValueError) as error:
-        raise UserError(printable(str(error))[:200].rstrip(".")) from None
-    if not ((times > 1e9) & (times < 1e10)).all():
-        raise UserError("its first column must hold Unix seconds, or ISO 8601 times")
-    table = table.set_axis(times).apply(pd.to_numeric, errors="coerce").astype(float)
-    if (table := table.where(table.abs() < MOST_MW).dropna(axis=1, how="all")).empty:
-        raise UserError("it has no column of numbers, with commas between the columns")
-    return table

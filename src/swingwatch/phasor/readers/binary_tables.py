@@ -1,5 +1,6 @@
 """Workbooks, MATLAB files, Parquet and arrays in memory, as sheets."""
 
+import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import timedelta
@@ -11,10 +12,13 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from swingwatch.phasor.names import some_of
 from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row, is_time_name
 from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, read_as
 
 PARQUET_BLOCKS = 6  # read at once, as Arrow too has a cost for each column of each batch
+
+log = logging.getLogger(__name__)
 
 
 def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
@@ -65,7 +69,7 @@ def _whole(frame: pd.DataFrame, _texts: Sequence[int]) -> Iterator[pd.DataFrame]
 
 
 def matlab_sheets(path: Path) -> dict[str, Sheet]:
-    """Each vector is a column, and each matrix several, if as long as the longest. Read whole."""
+    """Each vector is a column, and each matrix several, if as long as the times. Read whole."""
     from scipy.io import loadmat
 
     def arrays(variables: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
@@ -77,7 +81,15 @@ def matlab_sheets(path: Path) -> dict[str, Sheet]:
 
     with read_as("a MATLAB file up to version 7 (save -v7)"), open_binary(path) as file:
         found = [pair for pair in arrays(loadmat(file, simplify_cells=True)) if pair[1].size > 1]
-    length = max((len(value) for _, value in found), default=0)
+    clocks = [
+        (name, value)
+        for name, value in found
+        if value.ndim == 1 and is_time_name(name.rpartition(".")[2]) and (np.diff(value) >= 0).all()
+    ]
+    longest = max((len(value) for _, value in found), default=0)
+    length = max((len(value) for _, value in clocks if len(value) >= HEAD_ROWS), default=longest)
+    if others := [name for name, value in found if HEAD_ROWS <= len(value) != length]:
+        log.warning("%s: left out what has not %d rows: %s", path.name, length, some_of(others))
     columns = chain.from_iterable(
         [(name, value)]
         if value.ndim == 1

@@ -52,7 +52,7 @@ _TIME_CODE = re.compile(
     r"^[ \t]*(?:ASCII|BINARY(?:32)?|FLOAT32)[ \t,]*\n.*\n(?:[^,\n]*\n)*([^,\n]*),", re.I | re.M
 )
 _ZONE = re.compile(r"^\s*([+-]?)(\d{1,2}(?:h\d\d)?)\s*$")
-_STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
+_STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d?:\d\d?)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
 _STAT_BIT = re.compile(rf"(?:(.*)[ _.:])?({'|'.join(STAT_BITS)})", re.IGNORECASE)
 
@@ -277,7 +277,8 @@ def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str], set[t
     if hints.day_first is None:
         hints = replace(hints, day_first=cfg.rev_year != "1991")
     line = _STAMP_LINE.search(text)
-    start = pd.Series([f"{line[1]} {line[2]}{line[3] or ''}" if line else ""])
+    clock = ":".join(part.zfill(2) for part in line[2].split(":")) if line else ""
+    start = pd.Series([f"{line[1]} {clock}{line[3] or ''}" if line else ""])
     column = TimeColumn("", start, hints)
     start_s = float(column.seconds(column.readings(start))[0])
     if not start_s > 0:

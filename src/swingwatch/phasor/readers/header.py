@@ -153,10 +153,10 @@ def read_layout(sheet: Sheet, rate: float | None, told_time: str | None) -> Shee
         )
         units = [column for column in units if column not in tags]
     labels = {column: label for column, label in labels.items() if column not in tags}
-    if tags and any(map(_is_plain, labels.values())):  # beside a value, only its quality matters
+    if tags and any(map(is_plain, labels.values())):  # beside a value, only its quality matters
         labels = {
             column: label
-            if _is_plain(label) or label.quantity == "flag"
+            if is_plain(label) or label.quantity == "flag"
             else replace(label, quantity="unused")
             for column, label in labels.items()
         }
@@ -181,11 +181,11 @@ def tagged(label: Label, tag: str, unit: str) -> Label:
     if label.quantity:
         name, phasor = f"{tag} {label.name}", f"{tag} {label.phasor}"
         return replace(label, name=name, station=tag, phasor=phasor, by_name_only=False)
-    name = tag if _is_plain(label) else f"{tag} {label.name}"
+    name = tag if is_plain(label) else f"{tag} {label.name}"
     return read_label(name, unit_cell=unit or label.unit)
 
 
-def _is_plain(label: Label) -> bool:
+def is_plain(label: Label) -> bool:
     return bool(_VALUE_NAME.fullmatch(label.station or label.name.partition(" ")[0]))
 
 
@@ -193,7 +193,7 @@ def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
     """Those named so, and text beside values that name no station. A signal's type goes last."""
     cells = {column: [row[column] for row in data] for column in labels}
     measured = {c for c in labels if any(map(_is_measured, cells[c]))}
-    are_bare = all(_is_plain(labels[c]) or not labels[c].station for c in measured)
+    are_bare = all(is_plain(labels[c]) or not labels[c].station for c in measured)
     named = [c for c in labels if _TAG_NAME.fullmatch(labels[c].name) and c not in measured]
     named = [
         c for c in named if cells[c][:3] not in (["0", "1", "2"], ["1", "2", "3"]) or _repeats(data)

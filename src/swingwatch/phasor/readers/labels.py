@@ -57,6 +57,11 @@ _UNIT_IN_NAME = re.compile(
     r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$|(?-i:(?<=[a-z])(Pu))$", re.I
 )
 _HALF = re.compile(rf" *[(\[]({_MAGNITUDE}|{_ANGLE})[)\]]", re.IGNORECASE)  # of a phasor
+# A channel such as L1MagAng names both halves, so another word says which is meant. A micro-PMU
+# calls its three voltages L1 to L3, and its currents C1 to C3.
+_BOTH_HALVES = re.compile(r"(?:(?<![a-z\d])([lc])([123]))?[ _]?mag[ _]?ang(?:le)?(?![a-z])", re.I)
+_ONE_HALF = re.compile(rf"[{_SEPARATORS}]({_MAGNITUDE}|{_ANGLE})(?![a-z])", re.IGNORECASE)
+_NUMBERED_KIND = re.compile(rf"[{_SEPARATORS}](?:voltage|current)\d*(?![a-z])", re.IGNORECASE)
 _LEVEL = re.compile(r"\d+(?:[.,]\d+)?[ _]kv$", re.IGNORECASE)
 _NO_VOLTAGE = re.compile(
     r"(?<![a-z])(?:[vi]?angl?e?|theta|phi|mw|mvar|(?:(?:re)?active|real)[ _]?power|curr(?:ent)?)"
@@ -146,6 +151,7 @@ def parent_of(owner: str, stations: Container[str]) -> str:
 @lru_cache(maxsize=256)
 def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
     stem, unit = _PADDING.sub("", unicodedata.normalize("NFKC", name)), _UNITS.get(_bare(unit_cell))
+    stem = _with_one_half(stem)
     if (half := _HALF.search(stem)) and kind_named(stem[: half.start()]):
         stem = _HALF.sub(r" \1", stem, count=1)
     if match := _UNIT_IN_NAME.search(stem):
@@ -162,6 +168,18 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
     station = label.station if label.quantity == typed.quantity and label.station else stem
     quantity, phasor = typed.quantity or "unused", f"{stem} {typed.phasor}"
     return Label(name, station, quantity, typed.unit, False, phasor, stem, type_cell)
+
+
+def _with_one_half(stem: str) -> str:
+    if not (both := _BOTH_HALVES.search(stem)):
+        return stem
+    if not (half := _ONE_HALF.search(head := stem[: both.start()])):
+        return stem
+    head, phasor = head[: half.start()] + head[half.end() :], ""
+    if both[1]:
+        head = _NUMBERED_KIND.sub("", head)
+        phasor = f" {'Voltage' if both[1] in 'lL' else 'Current'} {'ABC'[int(both[2]) - 1]}"
+    return f"{head.rstrip(_SEPARATORS)}{phasor} {half[1]}{stem[both.end() :]}"
 
 
 def as_place(label: Label) -> Label:

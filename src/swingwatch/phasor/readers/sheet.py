@@ -18,6 +18,7 @@ from swingwatch.phasor.readers.header import (
     Block,
     Rows,
     Sheet,
+    is_value,
     level_of,
     read_layout,
     tagged,
@@ -61,7 +62,8 @@ log = logging.getLogger(__name__)
 
 
 class SheetReader:
-    def __init__(self, name: str, sheet: Sheet, hints: Hints) -> None:
+    def __init__(self, name: str, sheet: Sheet, hints: Hints, quantity: str = "") -> None:
+        """`quantity` is that of every column of numbers, whatever its heading may suggest."""
         self._name, self._sheet, self._hints = name, sheet, hints
         self._layout = layout = read_layout(sheet, hints.rate, hints.time)
         self._labels, self._notes = layout.labels, list[str]()
@@ -69,6 +71,8 @@ class SheetReader:
         levels = {column: level_of(cells[column]) for column in self._labels}
         said = {c: hints.signal_map.says(label.name) for c, label in self._labels.items()}
         self._quantities = {c: said[c].quantity or own.quantity for c, own in self._labels.items()}
+        if quantity:
+            self._quantities |= {c: quantity for c in self._labels if any(map(is_value, cells[c]))}
         self._flags = {
             column: said[column].good
             for column, quantity in self._quantities.items()
@@ -105,7 +109,21 @@ class SheetReader:
         self._flaws = Counter[str]()
         self._examples: dict[str, str] = {}
 
+    @property
+    def time_columns(self) -> list[TimeColumn]:
+        return [*filter(None, self._blocks.values())]
+
     def sources(self, station: str, scratch: Scratch) -> list[SensorSource]:
+        columns = self.columns(scratch)
+        doubts = (doubt for times in self.time_columns for doubt in times.doubts)
+        zones = {zone for times in self.time_columns for zone in times.zones}
+        notes = list(dict.fromkeys([*self._notes, *doubts]))
+        sources = tables(self._name, station, columns, self._hints, notes, zones)
+        for source in sources:
+            source.other_order = max(t.other_order if t else ("", 0) for t in self._blocks.values())
+        return sources
+
+    def columns(self, scratch: Scratch) -> list[Column]:
         offset, count = scratch.size, 0
         # For each time column and tag, in pieces: the rows' numbers, over their times' readings.
         found: dict[tuple[Block, str], list[Floats]] = defaultdict(list)
@@ -133,13 +151,7 @@ class SheetReader:
         matrix, columns = Matrix(scratch, offset, (count, len(self._labels))), []
         for block, tag in sorted(found, key=lambda key: key[0].columns[0]):
             columns += self._columns(block, tag, matrix, np.hstack(found.pop((block, tag))))
-        doubts = {doubt: 0 for times in self._blocks.values() if times for doubt in times.doubts}
-        zones = {zone for times in self._blocks.values() if times for zone in times.zones}
-        notes = list(dict.fromkeys([*self._notes, *doubts]))
-        sources = tables(self._name, station, columns, self._hints, notes, zones)
-        for source in sources:
-            source.other_order = max(t.other_order if t else ("", 0) for t in self._blocks.values())
-        return sources
+        return columns
 
     def _columns(self, block: Block, tag: str, matrix: Matrix, readings: Floats) -> list[Column]:
         readings = readings[:, readings[0].argsort()]  # a tag may have had two spellings

@@ -14,7 +14,8 @@ from swingwatch.gateway.associations.terminals import MOST_MW
 from swingwatch.phasor.names import numbered, printable
 from swingwatch.phasor.readers.csv_text import csv_sheets
 from swingwatch.phasor.readers.fillers import may_fill
-from swingwatch.phasor.readers.header import Sheet, is_plain, is_type
+from swingwatch.phasor.readers.header import Sheet, is_plain
+from swingwatch.phasor.readers.labels import is_type
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.sheet import SheetReader
 from swingwatch.phasor.readers.source import BadFile, Hints

@@ -63,7 +63,7 @@ async def test_ns4_a_pair_that_is_read_in_parts_names_every_second_that_differs(
     one_copy = len(STREAMS) * len(rig.frames(0, SECONDS))
     monkeypatch.setattr(reader, "FETCH_COST_BYTES", one_copy // 100)
     monkeypatch.setattr(reader, "SOUND_BYTES", 5 * one_copy)
-    monkeypatch.setattr(reader, "PART_BYTES", one_copy * 3 // 5)
+    monkeypatch.setattr(reader, "PART_BYTES", one_copy * 4 // 5)
     with pytest.raises(HalvesDiffer) as differing:
         await replay_into(given := {}, rig)
     assert list(map(rig.relative, differing.value.spans)) == [(1, 2), (4, 5), (7, 8)]

@@ -31,9 +31,11 @@ from support.traces import (
 )
 
 from bench.days import cluster
-from bench.days.score import score
+from bench.days.plant import Plant
+from bench.days.score import entries, score
 from bench.days.script import WATCHED_S, make_day
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, SUSTAINED
+from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, HZ, SUSTAINED
 
 pytestmark = pytest.mark.slow
 
@@ -168,6 +170,14 @@ def test_dy5_no_wandering_tone_is_a_fall():
     assert not day_warns("tone", 7)
 
 
+@seeds(
+    0, failing=9, reason="DY5: a faint tone that has just begun beside a mode can pass for a fall"
+)
+def test_dy5_a_faint_tone_that_begins_beside_a_mode_does_not_warn(seed):
+    grid = traces(seed, force=wandering(seed, 0.51, 0.6, 0.006) * (TIMES_S > 900))
+    assert not any(entry.warns for each in records(grid, 920, 1060) for entry in entries(each))
+
+
 def test_dy5_a_faint_tone_beside_a_mode_gets_a_notice():
     told = 0
     for rng in map(np.random.default_rng, range(8)):
@@ -187,3 +197,48 @@ def test_xm4_a_poor_mode_whose_frequency_wanders_is_listed_once():
     grid = traces(6, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 500))
     for record in records(grid, 800, 880):
         assert sum(abs(m.frequency_hz - 0.5) < 0.1 for m in (*record.modes, *record.withheld)) == 1
+
+
+def fall_of_the_fastest_mode(monkeypatch, seed, start_s, stop_s):
+    """What the records of a crowded grid say of it. It falls to 2% at 3,000 s."""
+    monkeypatch.setattr(Plant, "widest", property(lambda plant: plant.modes - 1))
+    day = make_day("fall", seed, 20)
+    monkeypatch.setitem(WATCHED_S, "fall", (start_s, stop_s))
+    hz = day.poles(3000)[day.changed].imag / (2 * np.pi)
+    listed = (entry for record in cluster.records(day, 3600, 32) for entry in entries(record))
+    return [entry for entry in listed if abs(entry.hz - hz) < 0.05]
+
+
+@xfail_mostly(reason="NH1: on a crowded grid, a faint mode that falls to 2% can give no warning")
+def test_nh1_a_faint_mode_among_many_warns_within_400_s_of_its_fall(monkeypatch):
+    assert any(entry.warns for entry in fall_of_the_fastest_mode(monkeypatch, 29, 3080, 3400))
+
+
+@xfail_mostly(reason="NJ3: a fall of a mode that is not the most widely seen reads as safe longer")
+def test_nj3_a_faint_mode_does_not_read_as_safe_a_minute_after_its_fall(monkeypatch):
+    assert all(entry.low < 5 for entry in fall_of_the_fastest_mode(monkeypatch, 29, 3064, 3100))
+
+
+@seeds(1, failing=0, reason="NH3: a slow mode's interval leans towards the usual damping")
+def test_nh3_the_interval_of_a_slow_poor_mode_reaches_down_to_it(seed):
+    (record,) = records(traces(seed, 3.8, middle_hz=0.17), 900, 901)
+    assert all(entry.low < 3.8 for entry in entries(record) if abs(entry.hz - 0.17) < 0.03)
+
+
+@seeds(1, failing=0, reason="NW9: the range of a slow mode of 6.5% can span 5% for 20 minutes")
+def test_nw9_a_slow_mode_of_6_5_percent_reads_as_over_5_after_20_minutes(seed):
+    (record,) = records(traces(seed, 6.5, middle_hz=0.17), 1180, 1181)
+    assert all(entry.low > 5 for entry in entries(record) if abs(entry.hz - 0.17) < 0.03)
+
+
+@xfail_mostly(reason="QA3: a faulty area can shrink its two readers' parts of an ambient shape")
+def test_qa3_a_faulty_partner_does_not_change_an_areas_own_amplitude():
+    rng = np.random.default_rng(1)
+    swing, narrow = (changing_swing(rng, 0.3, pct) for pct in (7.0, 2.0))
+    own, partner, third = (trace_of(side * swing, rng) for side in (1, -1, 1))
+    faulty = partner + 6 * trace_of(narrow, rng)
+    honest_mhz, spoiled_mhz = (
+        vote_near(fit_traces(own, each, third, newest=40).votes(), 0.3)[AMPLITUDE_MHZ]
+        for each in (partner, faulty)
+    )
+    assert spoiled_mhz == pytest.approx(honest_mhz, rel=0.2)

@@ -146,3 +146,13 @@ def test_xm1_a_mode_that_moves_far_as_it_falls_is_warned_of():
     grid = traces(0, np.where(is_after, 0.7, 10), middle_hz=np.where(is_after, 0.585, 0.5))
     listed = (mode for each in records(grid, 440, 720) for mode in (*each.modes, *each.withheld))
     assert any(mode.fell_from_pct for mode in listed)
+
+
+@pytest.mark.slow
+def test_je4_je42_a_sunk_mode_has_no_figure_over_5_percent(monkeypatch):
+    day = make_day("slide", 82011, 20)
+    monkeypatch.setitem(WATCHED_S, "slide", (3472, 3660))  # it passes 3% at 3,400 s
+    hz = day.poles(3400)[day.changed].imag / (2 * np.pi)
+    listed = (entry for record in cluster.records(day, 3600, 48) for entry in entries(record))
+    own = [entry for entry in listed if abs(entry.hz - hz) < 0.03]
+    assert own and all(entry.pct is None or entry.pct < 5 for entry in own)

@@ -20,7 +20,7 @@ from support.pmu import (
 from swingwatch.phasor import drift, streams
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
-from swingwatch.phasor.codec.framing import Command
+from swingwatch.phasor.codec.framing import Command, Kind
 from swingwatch.phasor.transport import connect, read_by_frames
 
 CONFIG = configuration()
@@ -39,19 +39,20 @@ def content(runs):
 
 @pytest.mark.parametrize("transport", ["tcp", "udp"])
 async def test_the_handshake_needs_no_header_and_frames_come_back_as_sent(transport):
-    device = Device(CONFIG)
+    device = Device(CONFIG, (Command.SEND_CFG2, Command.SEND_CFG3))
     serving = device.on_tcp() if transport == "tcp" else device.on_udp()
     async with serving as port:
         async with reading({"port": port, "transport": transport}) as reader:
             await until(lambda: Command.START in device.commands)
             assert device.commands == [Command.STOP] * (transport == "udp") + [
                 Command.SEND_CFG2,
+                Command.SEND_CFG3,
                 Command.START,
             ]
             device.send(SECOND)
             runs = await drained(reader, 30)
             assert content(runs) == SECOND
-            assert layout_of(runs[0].configuration).configuration == CONFIG
+            assert runs[0].configuration == encode_configuration(CONFIG, Kind.CFG3)
             assert reader.problems() == []
         await until(lambda: device.commands[-1] == Command.STOP)
     assert Command.SEND_HEADER not in device.commands
@@ -170,7 +171,7 @@ async def test_a_rise_of_a_bit_brings_one_request_and_not_two_at_once(monkeypatc
         device.commands.clear()
         device.send(frames(CONFIG, 1, 2, status=STAT_CONFIGURATION_CHANGE))
         await until(lambda: reader.read() or Command.START in device.commands)
-        assert device.commands[:2] == [Command.SEND_CFG2, Command.START]
+        assert device.commands[:3] == [Command.SEND_CFG2, Command.SEND_CFG3, Command.START]
 
 
 async def test_commands_by_tcp_and_data_by_udp():

@@ -129,14 +129,19 @@ class Gateway:
         return Snapshot(*records, self.alarms.listed(), is_in_doubt, modes, self.settings)
 
     async def _run_output(self, key: str) -> None:
+        served: ResultServer | None = None
+
         async def run() -> None:
+            nonlocal served
             output, named, now_s = (
                 getattr(self.settings, key),
                 self.settings.modes,
                 self.clock.now_s,
             )
             if output and key == "c37":
-                await ResultServer(output, named, now_s, self._snapshot).run(self.context.node.host)
+                earlier, served = served, ResultServer(output, named, now_s, self._snapshot)
+                served.frames.follow((earlier or served).frames, now_s())
+                await served.run(self.context.node.host)
             elif output and (name := self.context.name) in output.listen:
                 station = Outstation(
                     output,

@@ -9,6 +9,7 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from pathlib import Path
 from zlib import crc32
 
 import msgspec
@@ -56,7 +57,10 @@ class Share(Struct, array_like=True):
 
 class Splitter:
     def __init__(self, context: NodeContext) -> None:
-        self._context, self._connections = context, Connections(context.locker, self._lacks_names)
+        self._context = context
+        self._connections = Connections(
+            context.locker, self._lacks_names, folder_of=self._folder_of
+        )
         # Each stream's last stamp, when that came, and the stamp at which it is due.
         self._reached_s: dict[str, tuple[float, float, float]] = {}
         self._links: dict[str, Link] = {}
@@ -121,6 +125,11 @@ class Splitter:
             for source in self._sources.values():
                 source.read()
 
+    def _folder_of(self, stream: str) -> Path:
+        """An area's own stream moves between it and the splitter, as others share its port."""
+        own = self._context.data_dir
+        return own.with_name(self._owners.get(stream, own.name))
+
     def _lacks_names(self, stream: str, configuration: bytes) -> bool:
         wanted = self._wanted.get(stream)
         return bool(wanted and Allotment(configuration, wanted).lacks_names)
@@ -142,7 +151,7 @@ class Splitter:
         runs, rulings = source.take()
         for area in self._areas - self._links.keys() if runs else ():
             if len(left := self._left.setdefault(area, [])) < MOST_LEFT * len(self._sources):
-                left += [run for run in runs if not run.stretch]
+                left += [replace(run, stretch=0) for run in runs if not run.is_doubted]
         if owner := self._owners.get(source.name):
             return self._send(owner, Share(source.name, runs, rulings, source.problems()))
         # Without their configuration, nobody can tell whose stations frames hold.
@@ -243,7 +252,7 @@ class AreaStreams(StreamReader):
 
     def __init__(self, context: NodeContext) -> None:
         maps = StreamMaps(context.data_dir / "stations.json")
-        super().__init__([], locker=context.locker, maps=maps)
+        super().__init__([], locker=context.locker, maps=maps, folder=context.data_dir)
         self.on_dropped: Callable[[list[Span]], object] = len
         self.before_change: Callable[[], object] = lambda: None  # it must `take` at once
         self._context, self._was_linked = context, False

@@ -10,7 +10,8 @@ from swingwatch.phasor.changes import edges, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.configuration import (
     Configuration,
-    has_currents,
+    corrected_stations,
+    has_phasors,
     is_corrected,
     is_map,
     names_of,
@@ -31,7 +32,7 @@ from swingwatch.phasor.codec.framing import (
     second_of,
 )
 from swingwatch.phasor.doubts import label_in
-from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun, Ruling, new_run
+from swingwatch.phasor.raw import SCALE_IN_DOUBT, UNCONFIRMED, UNREADABLE, RawRun, Ruling, new_run
 from swingwatch.phasor.requests import Requests
 from swingwatch.phasor.stamps import Stamps
 from swingwatch.phasor.stretches import Stretch, judge
@@ -39,6 +40,9 @@ from swingwatch.phasor.stretches import Stretch, judge
 STRETCH_S = 30  # of stamps, so that a ruling fits in a batch. One, while no configuration fits
 MAX_STRETCHES = 4096
 MAX_UNFIT_BYTES = 32 << 20  # kept to find their edges, once a configuration fits
+# For so long after a first CFG-2, a CFG-3 may yet show that its frames need other scales. A device
+# that is not asked sends one each minute, and one may be lost.
+CFG3_DUE_S, UNASKED_CFG3_DUE_S = 30, 122
 MAX_PASSED_OVER = 2  # CFG-2 frames in a row. Then the device is taken to have given up CFG-3
 
 
@@ -83,6 +87,10 @@ class StreamDecoder:
         self._is_interrupted = self._holds_for_gap = self._has_third = False
         # The last configuration and when the new one was asked for, until the next frame has come.
         self._change: tuple[bytes, int] | None = None
+        # A CFG-2 whose CFG-3 may yet come, and how its frames are ruled if that corrects no scale.
+        self._lone_cfg2, self._unscaled = b"", dict[int, Ruling]()
+        self._cfg3_due_frames = 0
+        self._plain = 0  # the open stretch of frames that have no other doubt
         self._runs: list[RawRun] = []
         self._rulings: list[Ruling] = []
 
@@ -116,6 +124,7 @@ class StreamDecoder:
         self.interrupt()
         self.requests = Requests()
         self._on_configuration(configuration)
+        self._rule_on_scales(configuration)
         return self._rulings
 
     def note_request(self, kind: Kind) -> None:
@@ -191,10 +200,37 @@ class StreamDecoder:
         elif step == "return" and self._holds_for_gap:
             self._take_gap_back()
         self.frames_seen += len(frames)
+        if self._unscaled and not self._awaits_scales:
+            self._rule_on_scales(b"")
         if not self.wants_configuration and 1 not in self._bits:
-            return 0, False, b""
+            return self._plain_stretch(second) if self._awaits_scales else 0, False, b""
         own = self._stretch_of(frames, "gap" if step == "gap" else sign, before)
         return own.number, own.is_held, own.unconfirmed
+
+    @property
+    def _awaits_scales(self) -> bool:
+        return self.needs_cfg3 and self.frames_seen < self._cfg3_due_frames
+
+    def _plain_stretch(self, second: int) -> int:
+        own = self._unscaled.get(self._plain)
+        first, last = (min(own.seconds[0], second), max(own.seconds[1], second)) if own else (0, 0)
+        if own and last - first < STRETCH_S:
+            own = replace(own, seconds=(first, last))
+        else:
+            own = Ruling(next(self._numbers), (second, second), b"", b"", is_final=True)
+        self._plain, self._unscaled[own.stretch] = own.stretch, own
+        return own.stretch
+
+    def _rule_on_scales(self, other: bytes) -> None:
+        """On the frames that were read by a CFG-2 alone. Anything but its own CFG-3 clears them."""
+        doubts, both = b"", (self._lone_cfg2, other)
+        is_cfg3 = self._unscaled and other and kind_of(other) == Kind.CFG3
+        if is_cfg3 and _outline(self._lone_cfg2) == _outline(other):
+            found = corrected_stations(*(layout_of(each).configuration for each in both))
+            doubts = bytes(SCALE_IN_DOUBT * own for own in found) * any(found)
+        for own in self._unscaled.values():
+            self._rulings.append(replace(own, doubts=_worst(own.doubts, doubts)))
+        self._unscaled = {}
 
     def _stretch_of(self, frames: list[bytes], follows: str, bits_before: bytes) -> Stretch:
         own, second, is_held = self._open, second_of(frames[0]), self.wants_configuration
@@ -286,10 +322,15 @@ class StreamDecoder:
         if not is_same:
             self._rule_on_change(is_cut_off=True)
         if not is_same or (kind_of(configuration) == Kind.CFG3 and not self.has_cfg3):
+            self._rule_on_scales(configuration)
             self.configuration = configuration  # CFG-2 says less than CFG-3
             own = layout_of(configuration).configuration
+            if self._heeds_gaps and not self.has_cfg3:
+                due_s = CFG3_DUE_S if self._is_asked else UNASKED_CFG3_DUE_S
+                self._lone_cfg2 = configuration
+                self._cfg3_due_frames = self.frames_seen + due_s * own.rate
             self.needs_cfg3 = not self.has_cfg3 and (
-                has_currents(own) or self._needs_names(configuration)
+                has_phasors(own) or self._needs_names(configuration)
             )
         self._frame_bytes, self._bits = layout_of(configuration).frame_bytes, bits
         if not is_same and self._heeds_change_bit:
@@ -354,7 +395,11 @@ class StreamDecoder:
 
     def _give_ruling(self, own: Stretch, given: bytes, doubts: bytes, is_final: bool) -> None:
         doubts = doubts if any(doubts) else b""
-        self._rulings.append(Ruling(own.number, own.seconds, given, doubts, is_final))
+        ruling = Ruling(own.number, own.seconds, given, doubts, is_final)
+        has_scales = given == self._lone_cfg2 and min(doubts, default=0) < SCALE_IN_DOUBT
+        if is_final and has_scales and self._awaits_scales:
+            self._unscaled[own.number], ruling = ruling, replace(ruling, is_final=False)
+        self._rulings.append(ruling)
 
     def _needs_names(self, configuration: bytes) -> bool:
         stations = layout_of(configuration).configuration.stations

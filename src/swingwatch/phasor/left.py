@@ -28,8 +28,9 @@ class LeftConnection:
         runs, is_sure = joined(StreamDecoder(self._stream, heeds_gaps=True).feed(own)[0]), True
         new, count = [], 0
         for run in runs:
-            if not (is_sure := is_sure and not run.stretch):
-                run.doubts, run.stretch = bytes([UNREADABLE]), 0
+            if not (is_sure := is_sure and not run.is_doubted):
+                run.doubts = bytes([UNREADABLE])
+            run.stretch = 0
             if kept := range(max(0, self._given - count), len(run.times_s)):
                 new.append(run.only(list(kept)))
             count += len(run.times_s)

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.codec.components import leaves_a_choice
-from swingwatch.phasor.codec.configuration import has_currents, is_corrected
+from swingwatch.phasor.codec.configuration import has_phasors, is_corrected
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     LAST_FRAGMENT,
@@ -65,7 +65,7 @@ def _visit(host: str, port: int, idcode: int, may_ask_cfg3: bool) -> tuple[bytes
         idcode = idcode_of(configuration) if configuration else idcode
         cfg2 = layout_of(configuration).configuration if configuration else None
         is_plain = cfg2 and not any(leaves_a_choice(own.phasors) for own in cfg2.stations)
-        if may_ask_cfg3 and not (cfg2 and is_plain and not has_currents(cfg2)):
+        if may_ask_cfg3 and not (cfg2 and is_plain and not has_phasors(cfg2)):
             parts = ask(Command.SEND_CFG3, Kind.CFG3, is_whole, CFG3_ANSWER_S if cfg2 else ANSWER_S)
             if parts and is_whole(parts):
                 cfg3 = layout_of(b"".join(parts)).configuration

@@ -37,6 +37,10 @@ class RawRun(Struct, omit_defaults=True):
         return not self.configuration or min(self.doubts, default=SURE) == UNREADABLE
 
     @property
+    def is_doubted(self) -> bool:
+        return bool(self.doubts) or not self.configuration
+
+    @property
     def levels(self) -> NDArray[np.uint8]:
         """Each station's doubt, however many a liar or a file has given."""
         stations = len(layout_of(self.configuration).configuration.stations)

@@ -7,6 +7,7 @@ import struct
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from typing import Any
 
 READ_BYTES = 1 << 20
@@ -15,6 +16,7 @@ MAX_DATAGRAMS = 2048
 BUFFER_BYTES = 4 << 20  # asked of the kernel for each socket
 DATAGRAM_COST_BYTES = 4096  # of that room, besides its content
 FULLEST = 1 / 4  # of it, before a UDP port must be read
+BURST_S = 0.45  # datagrams that came within so long share an arrival, so that gaps still show
 SO_TIMESTAMPNS, TIMESPEC = 35, struct.Struct("@ll")
 NOTE_BYTES = socket.CMSG_SPACE(TIMESPEC.size)
 
@@ -108,24 +110,30 @@ def _arrival_s(notes: list[tuple[int, int, bytes]]) -> float | None:
     return float(seconds + nanoseconds / 1e9 - time.time() + time.monotonic())
 
 
-def address_facing(family: socket.AddressFamily, device: Address, port: int) -> Address:
-    with socket.socket(family, socket.SOCK_DGRAM) as probe:
-        probe.connect(device)  # sends nothing, but picks the route
-        host, _, *scope = probe.getsockname()
-    return host, port, *scope
+@dataclass
+class _Burst:
+    host: str
+    first_s: float
+    last_s: float
+    datagrams: list[bytes]
 
 
 class DatagramPort:
-    """A UDP port that several streams may share. Each hears its own device's address only."""
+    """A UDP port that several streams may share. Each hears its own device's address only, which
+    may send to any address of this machine."""
 
-    def __init__(self, family: socket.AddressFamily, address: Address) -> None:
+    def __init__(self, family: socket.AddressFamily, port: int) -> None:
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
         self.listeners: dict[tuple[str, int], Receiver] = {}
         try:
             self.socket.setblocking(False)
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
             self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-            self.socket.bind(address)
+            if family == socket.AF_INET6:
+                self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+            self.offer(port > 0)  # both sides must, so a port that is in use is still refused
+            self.socket.bind(("", port))
+            self.offer(False)
         except OSError:
             self.socket.close()
             raise
@@ -142,37 +150,43 @@ class DatagramPort:
         finally:
             del self.listeners[host, idcode]
 
+    def offer(self, is_offered: bool) -> None:
+        """Lets another process open this port. The kernel then gives that one the datagrams."""
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_offered)
+
     def read(self) -> None:
-        """Hands over each sender's datagrams together."""
-        came, last_notes, cost_bytes = dict[str, list[bytes]](), {}, 0
+        """Hands over each sender's datagrams together, as far as they came together."""
+        came, cost_bytes = list[_Burst](), 0
+        newest: dict[str, _Burst] = {}
         with suppress(BlockingIOError):
             for _ in range(MAX_DATAGRAMS):
                 size, notes, _, (host, *_) = self.socket.recvmsg_into([_room], NOTE_BYTES)
-                came.setdefault(host, []).append(bytes(_room[:size]))
-                last_notes[host], cost_bytes = notes, cost_bytes + size + DATAGRAM_COST_BYTES
+                at_s, own = _arrival_s(notes) or time.monotonic(), newest.get(host)
+                if not own or at_s > own.first_s + BURST_S:
+                    came.append(own := _Burst(host, at_s, at_s, []))
+                own.datagrams.append(bytes(_room[:size]))
+                newest[host], own.last_s = own, at_s
+                cost_bytes += size + DATAGRAM_COST_BYTES
         if came:
             since_s, self._read_at_s = self._read_at_s, time.monotonic()
             took_s = self._read_at_s - since_s
             filling_s = FULLEST * self._room_bytes / cost_bytes * took_s
             self.filling_s = min(filling_s, self.filling_s + min(took_s, 1) / 10)  # wary of a lull
         for (host, _), receive in self.listeners.items():
-            if host in came:
-                receive(b"".join(came[host]), _arrival_s(last_notes[host]))
+            for own in (own for own in came if own.host == host):
+                receive(b"".join(own.datagrams), own.last_s)
 
 
 class DatagramPorts:
-    """An area's UDP ports. They listen only on the interface that leads to the device."""
+    """An area's UDP ports."""
 
     def __init__(self) -> None:
-        self._open: dict[tuple[Address, object], DatagramPort] = {}
+        self._open: dict[tuple[socket.AddressFamily, object], DatagramPort] = {}
 
-    def facing(
-        self, family: socket.AddressFamily, device: Address, port: int, user: object
-    ) -> DatagramPort:
+    def opened(self, family: socket.AddressFamily, port: int, user: object) -> DatagramPort:
         """Port 0 is any free one, which only this `user` gets."""
-        address = address_facing(family, device, port)
-        if (key := (address, None if port else user)) not in self._open:
-            self._open[key] = DatagramPort(family, address)
+        if (key := (family, port or user)) not in self._open:
+            self._open[key] = DatagramPort(family, port)
         return self._open[key]
 
     def close_unused(self) -> None:

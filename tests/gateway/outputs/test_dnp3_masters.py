@@ -30,7 +30,7 @@ async def outstation(serve, named_modes=0):
 
     points, port = [0.0] * (FIRST_NAMED + named_modes * EACH_MODE), free_port()
     own = SimpleNamespace(points=points, now_s=1_800_000_000.0, doubt=False, connect=connect)
-    station = Outstation(
+    own.station = station = Outstation(
         output(port), "gateway-0", lambda: own.now_s, points.copy, lambda: own.doubt
     )
     async with AsyncExitStack() as exits, asyncio.timeout(PATIENCE_S):

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import struct
+from binascii import crc_hqx
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from swingwatch.phasor.server import CONFIGURATION_KINDS, StreamClient
 
 log = logging.getLogger(__name__)
 
+STAT_CHANGED, CHANGED_S = 0x0400, 60  # "configuration change", and how long the standard shows it
 STAT_ABSENT = 0x8000  # "absent data tags have been inserted: do not use values"
 CLOCK_FAILURE = 0xF << 24  # the time quality, above the fraction: "time not reliable"
 # Receivers count stations, so each kind keeps the place that it had when it was added.
@@ -35,15 +37,22 @@ HEADER_TEXT = b"swingwatch: oscillation modes and alarms. The values are in the 
 
 class ResultFrames:
     def __init__(self, output: C37Output, named: Sequence[NamedMode]) -> None:
-        self._named = named
+        self._named, self.changed_at_s = named, -math.inf
+        listed = [group[:2] for group in self._groups(Snapshot(None, None, []), 0)]
+        # All gateways must give one count, whenever they started, so it comes from the layout.
+        count = crc_hqx(repr([listed, output.rate, output.nominal_hz]).encode(), 0)
+        own = {"nominal_hz": output.nominal_hz, "change_count": count}
         stations = [
-            Station(name, idcode, nominal_hz=output.nominal_hz, phasors=(), analogs=channels)
-            for idcode, (name, channels, _) in enumerate(
-                self._groups(Snapshot(None, None, []), 0), 1
-            )
+            replace(Station(name, idcode, phasors=(), analogs=channels), **own)
+            for idcode, (name, channels) in enumerate(listed, 1)
         ]
         stations[0] = replace(stations[0], digital_words=1, bit_names=ALARM_BITS)
         self.configuration = Configuration(output.idcode, tuple(stations), output.rate)
+
+    def follow(self, earlier: "ResultFrames", now_s: float) -> None:
+        """A receiver that dials again may keep the configuration that it had."""
+        is_same = earlier.configuration == self.configuration
+        self.changed_at_s = earlier.changed_at_s if is_same else now_s
 
     def _groups(self, now: Snapshot, time_s: float) -> list[Group]:
         """STATE is the digital word of ALARMS."""
@@ -53,7 +62,9 @@ class ResultFrames:
     def frame(self, tick: int, now: Snapshot) -> bytes:
         """`tick` counts frames since 1970."""
         configuration = self.configuration
-        blocks = list(map(_block, self._groups(now, tick / configuration.rate)))
+        time_s = tick / configuration.rate
+        status = STAT_CHANGED * (time_s < self.changed_at_s + CHANGED_S)
+        blocks = [_block(group, status) for group in self._groups(now, time_s)]
         blocks[0] += sum(is_set << bit for bit, is_set in enumerate(alarm_bits(now))).to_bytes(2)
         second, step = divmod(tick, configuration.rate)
         fraction = round(step * configuration.time_base / configuration.rate)
@@ -61,10 +72,10 @@ class ResultFrames:
         return encode_frame(Kind.DATA, configuration.idcode, b"".join(blocks), second, fraction)
 
 
-def _block(group: Group) -> bytes:
+def _block(group: Group, status: int) -> bytes:
     numbers = [0, 0, *(group.values or [None] * len(group.channels))]
     floats = (math.nan if number is None else number for number in numbers)
-    return struct.pack(f">H{len(numbers)}f", 0 if group.values else STAT_ABSENT, *floats)
+    return struct.pack(f">H{len(numbers)}f", status | STAT_ABSENT * (not group.values), *floats)
 
 
 class _Client(StreamClient):
@@ -123,7 +134,8 @@ class ResultServer:
     def listening_hosts(self, own_host: str) -> list[str]:
         """C37.118 has no authentication, so it stays on this machine unless others are allowed."""
         if not own_host.startswith("127."):
-            return [own_host if self._output.allow else "127.0.0.1"]
+            own = [own_host] * bool(self._output.allow)
+            return own + ["127.0.0.1"] * self.allows("127.0.0.1")
         return [own_host, *self._output.open_addresses()]
 
     async def run(self, own_host: str) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import struct
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from hat import aio
@@ -31,13 +31,15 @@ class _Master:
         # What was sent just as it stopped the transfer is lost, so a start brings every point.
         connection.register_enabled_cb(lambda _: self._last_sent.clear())
 
-    async def converse(self) -> None:
+    async def converse(self, heard: Callable[[], None]) -> None:
         """A master that holds up its values is dropped, so that none arrives old."""
         while True:
             request = b""
             with suppress(TimeoutError):
                 request = bytes(await aio.wait_for(self._connection.receive(), TICK_S))
             asdus = list(self._answers(request)) if len(request) >= HEAD.size else []
+            if request or self._connection.is_enabled:  # which takes acknowledgements to keep up
+                heard()
             if self._connection.is_enabled:
                 asdus += _packed(self._values(iec104.DataResCause.SPONTANEOUS))
             async with asyncio.timeout(UNDELIVERED_S):
@@ -116,8 +118,8 @@ logging.getLogger("hat.drivers.iec60870.apci.connection").addFilter(_is_news)
 async def serve(station: Outstation) -> None:
     async def converse(connection: apci.Connection) -> None:
         host = connection.info.remote_addr.host
-        with suppress(OSError), station.admitted(host, connection.close):
-            await _Master(station, connection).converse()
+        with suppress(OSError), station.admitted(host, connection.close) as heard:
+            await _Master(station, connection).converse(heard)
 
     options = {"sock": station.listener(), "input_buffer_limit": READ_BYTES}
     async with await apci.listen(converse, net.TcpAddress(None, None), **options) as server:

@@ -90,22 +90,28 @@ class Configuration(Struct, frozen=True, order=True, cache_hash=True):
     signal_map: str = ""  # its text, if map frames follow the configuration's
 
 
-def has_currents(configuration: Configuration) -> bool:
-    return any(own.is_current for station in configuration.stations for own in station.phasors)
+def has_phasors(configuration: Configuration) -> bool:
+    return any(station.phasors for station in configuration.stations)
+
+
+def corrected_stations(cfg2: Configuration, cfg3: Configuration) -> list[bool]:
+    """Whether a device's CFG-3 scales or turns a phasor in a way that its CFG-2 does not."""
+    return [
+        any(
+            new.angle_offset_rad
+            or not (
+                new.float_scale == 1
+                if station.format & FLOAT_PHASORS
+                else math.isclose(old.scale, new.scale, rel_tol=1e-3)
+            )
+            for old, new in zip(station.phasors, other.phasors, strict=False)
+        )
+        for station, other in zip(cfg2.stations, cfg3.stations, strict=False)
+    ]
 
 
 def is_corrected(cfg2: Configuration, cfg3: Configuration) -> bool:
-    """Whether a device's CFG-3 scales or turns a phasor in a way that its CFG-2 does not."""
-    return any(
-        new.angle_offset_rad
-        or not (
-            new.float_scale == 1
-            if station.format & FLOAT_PHASORS
-            else math.isclose(old.scale, new.scale, rel_tol=1e-3)
-        )
-        for station, other in zip(cfg2.stations, cfg3.stations, strict=False)
-        for old, new in zip(station.phasors, other.phasors, strict=False)
-    )
+    return any(corrected_stations(cfg2, cfg3))
 
 
 def encode_configuration(

@@ -12,14 +12,23 @@ from tests.offline.test_tones_after_faults import alarms_by_80_s, tone_and_fault
 pytestmark = pytest.mark.slow
 
 
-def test_va2_a_second_disturbance_of_a_healthy_grid_raises_no_confirmed_alarm(tmp_path):
-    grid = {"family": "close", "least_damping_pct": 7.006, "ambient_mhz": 1, "sensors_per_area": 3}
+@pytest.mark.parametrize(
+    ("seed", "pct", "sizes_mhz", "trip_s"),
+    [
+        (9, 7.006, (57.04, 7.10, 45.45), 28.473),
+        (1066, 7.903025711753542, (91.06057551368943, 17.70064909197937, 58.07), 32.38620175486651),
+    ],
+)
+def test_va2_a_second_disturbance_of_a_healthy_grid_raises_no_confirmed_alarm(
+    tmp_path, seed, pct, sizes_mhz, trip_s
+):
+    grid = {"family": "close", "least_damping_pct": pct, "ambient_mhz": 1, "sensors_per_area": 3}
     events = [
-        {"kind": "short_circuit", "at_s": 22, "size_mhz": 57.04},
-        {"kind": "trip", "at_s": 28.473, "size_mhz": 7.10},
-        {"kind": "short_circuit", "at_s": 58, "size_mhz": 45.45},
+        {"kind": "short_circuit", "at_s": 22, "size_mhz": sizes_mhz[0]},
+        {"kind": "trip", "at_s": trip_s, "size_mhz": sizes_mhz[1]},
+        {"kind": "short_circuit", "at_s": 58, "size_mhz": sizes_mhz[2]},
     ]
-    world = World(msgspec.convert({"grid": grid, "events": events}, Scenario), 12, 9)
+    world = World(msgspec.convert({"grid": grid, "events": events}, Scenario), 12, seed)
     rows = [world.samples(area, 0, 90) for area in range(12)]
     areas = np.repeat(range(12), [len(own) for own in rows])
     np.savez(path := tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)

@@ -260,7 +260,8 @@ def with_fall(found: Finding, record: Record, settings: GatewaySettings) -> Find
     if found.raises or settings.alert_below_pct < WELL_DAMPED_PCT:
         return found
     holds = max(found.holds, level(rules.MARGIN_FACTOR))
-    return found._replace(raises=level(), holds=holds, windows=rules.FALLING_WINDOWS)
+    windows = rules.FALLING_WINDOWS + (hz < rules.SLOW_FALL_BELOW_HZ)
+    return found._replace(raises=level(), holds=holds, windows=windows)
 
 
 def in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:

@@ -58,6 +58,8 @@ LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may 
 PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
 SURE_FACTOR = 1.4  # a swing that is still rising reads under its size
 FALLING_WINDOWS = 4  # load noise can feign a fall in damping for three
+# A trip that hides under a slower mode's ringdown feigns one for four, so that needs one more.
+SLOW_FALL_BELOW_HZ = 0.3
 LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
 

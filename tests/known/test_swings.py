@@ -75,8 +75,9 @@ def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size(
 
 
 @pytest.mark.slow
-def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
-    rng = np.random.default_rng([2073, 77])
+@seeds(2073, failing=1156, reason="JE6: a healthy mode's first swell can be a growing one's")
+def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing(seed):
+    rng = np.random.default_rng([seed, 77])
     hz = 0.25 * rng.uniform(0.92, 1.1)
     mhz = ambient_mhz(130, rng) + 6 * rung_by_noise_mhz(530, hz, 6, rng)[: 130 * 30]
     assert not any(GROWING in fit.swings["kind"] for _, fit in watch(mhz, Monitor(areas=12)))

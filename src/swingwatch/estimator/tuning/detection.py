@@ -16,6 +16,9 @@ LEAST_FAST_AMBIENT_MHZ = 1.0
 WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every real recording
 # Nor for more than this times the spectrum's floor. Load noise on a 2% mode stands about so high.
 MOST_AMBIENT_OVER_FLOOR = 3.0
+# Above WANDER_HZ, only the floor itself or the sensors' noise takes it over this. So a large swing
+# stands out, even if load noise has always kept it up.
+LOUDEST_AMBIENT_MHZ = 3.0
 # A real grid wanders more slowly than this, by 25 mHz each way: journal/common-trend.md.
 CALM_WANDER_HZ, CALM_WANDER_MHZ = 0.04, 45.0
 DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing in the first window

@@ -18,6 +18,18 @@ MOST_SHARE, SHARE_DOUBT = 1.5, 0.07
 WHOLE_TOLD_SHARE = 0.6  # under this, the whole is reported beside the warning
 # A swing that stays large for both of these is sustained. A mode at 5% falls 40 times meanwhile.
 LARGE_FOR_S, LARGE_FOR_CYCLES = 30, 12
+# So is one whose frequency strays within this factor, even if it dips in so many further windows.
+STRAY_FACTOR, DIPS = 1.5, 2
+# And so is one whose mean size is large over both of these: journal/plain-rules-for-swings.md.
+MEAN_OVER_S, MEAN_OVER_CYCLES = 90, 60
+# In shares of the large size. It must still have the first. No window counts for more than the
+# second, so that one huge ringdown cannot fill the mean.
+LEAST_OF_LARGE, MOST_OF_LARGE = 0.5, 2.5
+GOING_SHARE = 2 / 3  # it must have had the first for this share of the last 30 s and 12 cycles
+# A disturbance can explain a level swing under this frequency, for so many cycles after it, and
+# only in the swing's first few. Close modes pass a swing on, and further trips renew it.
+RUNG_BELOW_HZ, RUNG_CYCLES, YOUNG_CYCLES = 0.7, 5, 4
+LEVEL_PCT = 2.0  # but not if the area's fit has its whole 95% interval this near to no damping
 # An island's frequency strays from the grid's changes this many times as far as other areas' do.
 ISLAND_OVER_USUAL = 2.0
 CLOCK_HZ = 0.04  # a time service slews a clock by 500 ppm at most, which is 30 mHz at 60 Hz

@@ -25,6 +25,7 @@ from swingwatch.estimator.tuning.detection import (
     LEAST_AMBIENT_MHZ,
     LEAST_AMBIENT_MW,
     LEAST_AMBIENT_VOLTAGE_PCT,
+    LOUDEST_AMBIENT_MHZ,
     MOST_AMBIENT_OVER_FLOOR,
     NOISE_BAND_HZ,
     QUIETER,
@@ -46,6 +47,8 @@ FIRST_NOISE_FILTER = int(FILTERS_HZ[FAST, 0].searchsorted(NOISE_BAND_HZ))
 _WANDER = np.maximum(WANDER_HZ / FILTERS_HZ, 1)
 # A real grid's ambient falls so steeply past its main modes that they tower over the floor.
 _USUAL_POWERS = (DEFAULT_AMBIENT_MHZ * np.minimum(WANDER_HZ / FILTERS_HZ, 1)) ** 2
+# A loud mode's skirts lift the floor, and a multiple of that would hide the mode however large.
+_LOUDEST_POWERS = np.where(FILTERS_HZ > WANDER_HZ, LOUDEST_AMBIENT_MHZ**2, np.inf)
 
 
 class _StoredLevels(msgspec.Struct):
@@ -136,6 +139,8 @@ class AmbientLevel:
     def _bound(self, view: int) -> None:
         floor, looks = np.exp(self._table[LOG_FLOOR, view]), self._table[FLOOR_LOOKS, view, :, :1]
         most = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(looks, 1))) ** 2
+        noise = np.maximum(floor[0], 2 * self._noise_powers[view, 0])
+        most[0] = np.minimum(most[0], np.maximum(noise, _LOUDEST_POWERS[view, 0]))
         most[0] = np.maximum(most[0], _USUAL_POWERS[view, 0])
         least = np.maximum(floor * (looks / MOST_FLOOR_LOOKS) ** 2, self._least_ever[view])
         self._most[view], self._least[view] = most, least

@@ -1,0 +1,142 @@
+"""Two rules hold whatever the network says: a long, large swing warns, and a rung one waits."""
+
+import math
+
+import numpy as np
+import pytest
+
+from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
+from swingwatch.arrays import RATE_HZ
+from swingwatch.estimator.area.detection import kinds
+from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing
+from swingwatch.estimator.area.detection.kinds import Classifier, Odds
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.model import (
+    COLUMNS,
+    DAMPING_PCT,
+    ERROR_PCT,
+    GROWING,
+    HZ,
+    MODEL_HOLDS,
+    SUSTAINED,
+    LocalFit,
+)
+
+CALM, STRUCK = LocalFit("quiet"), LocalFit("disturbance_in_progress")
+
+
+def seen(hz, mhz):
+    sizes = {"mhz": mhz, "mw": math.nan, "mvar": math.nan, "voltage_pct": math.nan}
+    return SeenSwing(hz=hz, width_hz=0.05, over_ambient=9, trend=UNKNOWN, history=[], **sizes)
+
+
+@pytest.fixture
+def warned(monkeypatch):
+    """Each warning's window, frequency and size, if the network gave every swing these odds."""
+
+    def by_odds(danger, windows, fits=None, kind=SUSTAINED, ends=None):
+        odds, classifier = Odds(danger, danger, False, kind, 1, True), Classifier(12)
+        monkeypatch.setattr(kinds, "odds_of", lambda swings: [odds] * len(swings))
+        ends, fits = ends or range(2, 2 * len(windows) + 1, 2), fits or [CALM] * len(windows)
+        return [
+            (at, round(float(own["hz"]), 3), float(own["mhz"]))
+            for at, (end, swings, fit) in enumerate(zip(ends, windows, fits, strict=True))
+            for own in classifier.swings(end, [seen(*each) for each in swings], fit)
+            if own["kind"]
+        ]
+
+    return by_odds
+
+
+def test_ne2_a_swing_that_is_large_on_average_warns_although_it_dips(warned):
+    told = warned(-9, [[(1.3, mhz)] for mhz in [40, 30, 15, 12, 30] * 12])
+    assert {at for at, _, _ in told} >= set(range(40, 60))
+
+
+def test_a_swing_that_is_large_only_at_times_does_not_warn(warned):
+    assert not warned(-9, [[(1.3, mhz)] for mhz in [30, 22, 15, 12, 14] * 30])
+
+
+def test_one_huge_ringdown_does_not_make_a_swing_large_on_average(warned):
+    sizes = [12] * 40 + [2000 * math.exp(-0.05 * math.tau * 2 * at) + 12 for at in range(20)]
+    assert not warned(-9, [[(1.0, mhz)] for mhz in sizes])
+
+
+def test_a_ringdown_does_not_revive_a_large_swing_that_has_died_away(warned):
+    told = warned(-9, [[(0.45, 90)]] * 50 + [[]] * 10 + [[(0.45, mhz)] for mhz in (60, 40, 25, 15)])
+    assert max(at for at, _, _ in told) == 49
+
+
+def test_ne6_a_large_swing_that_strays_warns_at_one_frequency(warned):
+    told = warned(-9, [[(hz, 60)] for hz in [0.6, 0.52, 0.6, 0.7] * 10])
+    assert told == [(at, 0.6, 60) for at in range(14, 40)]
+
+
+def test_a_ringdown_beside_a_large_tone_adds_no_warning_and_no_size(warned):
+    told = warned(-9, [[(0.5, 25)]] * 30 + [[(0.5, 25), (0.6, 90)]] * 3 + [[(0.6, 90)]])
+    assert {(hz, round(mhz)) for _, hz, mhz in told} == {(0.5, 25)}
+    assert [at for at, _, _ in told if at >= 30] == [30, 31, 32, 33]
+
+
+def test_a_window_counts_once_however_often_it_is_revised(warned):
+    assert not warned(-9, [[(0.6, 60)]] * 40, ends=[2] * 40)
+
+
+def test_a_swing_before_a_long_pause_does_not_count(warned):
+    assert not warned(-9, [[(0.6, 60)], [(0.7, 60)]] * 8, ends=[*range(2, 30, 2), 9000, 9002])
+
+
+def first_warning(warned, fits, **more):
+    return warned(9, [[(0.25, 30)]] * len(fits), fits, **more)[0][0]
+
+
+def test_ne1_a_young_swing_is_not_sustained_while_a_disturbance_can_explain_it(warned):
+    assert first_warning(warned, [CALM] * 12) == 0
+    assert first_warning(warned, [STRUCK] + [CALM] * 11) == 8
+
+
+def test_further_disturbances_do_not_prolong_the_wait(warned):
+    assert first_warning(warned, [STRUCK] * 12) == 8
+
+
+def test_a_growing_swing_does_not_wait(warned):
+    assert first_warning(warned, [STRUCK] * 12, kind=GROWING) == 0
+
+
+@pytest.mark.parametrize(("error_pct", "first"), [(0.5, 1), (1.5, 8)])
+def test_a_fit_that_is_sure_of_no_damping_ends_the_wait(warned, error_pct, first):
+    modes = np.zeros((1, COLUMNS))
+    modes[0, [HZ, DAMPING_PCT, ERROR_PCT, MODEL_HOLDS]] = 0.25, 0.1, error_pct, 1
+    assert first_warning(warned, [STRUCK] + [LocalFit("ringdown", modes)] * 11) == first
+
+
+def rung_mhz(seconds, at_s, hz, pct, mhz):
+    ages_s = np.arange(seconds * RATE_HZ) / RATE_HZ - at_s
+    return (mhz * np.exp(math.tau * hz * (1j - pct / 100) * ages_s.clip(0)) * (ages_s >= 0)).real
+
+
+def any_warning(mhz):
+    return any(fit.swings["kind"].any() for _, fit in watch(mhz, Monitor(areas=20)))
+
+
+@pytest.mark.parametrize(("hz", "pct"), [(0.15, 7), (0.25, 6)])
+def test_ne1_a_swing_that_passes_from_one_close_mode_to_another_is_no_warning(hz, pct):
+    mhz = ambient_mhz(80, np.random.default_rng(0), noise_mhz=0.3) + rung_mhz(80, 40, 0.83, 10, 12)
+    assert not any_warning(
+        mhz + rung_mhz(80, 40, hz, pct, 50) - rung_mhz(80, 40, hz + 0.03, pct, 50)
+    )
+
+
+def test_ne5_three_trips_a_cycle_apart_are_no_warning():
+    mhz = ambient_mhz(80, np.random.default_rng(1), noise_mhz=0.3)
+    for at_s in 40, 44.4, 48.8:
+        mhz += rung_mhz(80, at_s, 0.25, 7, -40j) + rung_mhz(80, at_s, 0.48, 9, -10j)
+        mhz += 40 * np.expm1(-(np.arange(80 * RATE_HZ) / RATE_HZ - at_s).clip(0) / 4)
+    assert not any_warning(mhz)
+
+
+def test_ne2_a_large_swing_is_not_learnt_as_the_ambient_level():
+    rng = np.random.default_rng(0)
+    mhz = ambient_mhz(200, rng, noise_mhz=0.3) + 26 * rung_by_noise_mhz(200, 1.6, 2.2, rng)
+    late = [fit.swings for end, fit in watch(mhz, Monitor(areas=10)) if end > 140]
+    assert sum(swings["kind"].any() for swings in late) > len(late) / 2

@@ -68,6 +68,16 @@ def test_je43_better_figures_of_the_same_ringdown_count_though_withheld(top_pct,
     assert bool([*shift.book.active()]) == stands
 
 
+@pytest.mark.parametrize(("error", "stands"), [(1.5, False), (0.3, True)], ids=["rough", "sharp"])
+def test_je43_the_rough_end_of_a_ringdown_does_not_overrule_those_figures(error, stands):
+    shift = Shift()
+    assert shift.windows(6, POOR_SWING) == ["raised poorly_damped alert"]
+    shift.windows(4, withheld(backed=(0, 6.6), falling_from_pct=6))
+    shift.windows(3, mode(damping=4.5, error=error))
+    shift.windows(40)
+    assert bool([*shift.book.active()]) == stands
+
+
 def test_those_of_a_later_ringdown_do_not():
     shift = Shift()
     shift.windows(3, mode(damping=4))

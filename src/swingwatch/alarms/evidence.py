@@ -285,7 +285,8 @@ class Evidence:
         unless the growth is certified, and its whole interval is under zero."""
         low_pct, high_pct = found.sighting.damping_range_pct or (1, 1)
         is_rough = found.sighting.listed_as == "withheld" or high_pct >= 0
-        if not (is_rough and low_pct <= 0 and found.kind in ("withheld", "growing")):
+        is_healthy = found.sighting.falling_from_pct is not None and not found.holds
+        if is_healthy or not (is_rough and low_pct <= 0 and found.kind in ("withheld", "growing")):
             return False
         before = (each for look in self.windows(HOLD_S, found.end) for each in look.findings)
         steady = (each for each in before if each.kind == "sustained" and each.sighting.log_odds)

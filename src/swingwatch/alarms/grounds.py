@@ -279,10 +279,12 @@ def has_read_well(alarm: Alarm, evidence: Evidence) -> bool:
 
 
 def _repeats(rough: Sighting, sharp: Sighting) -> bool:
-    """Whether it only reads again, with less left of the ringdown, what was read before."""
+    """Whether it only reads again, with less left of the ringdown, what was read before. A withheld
+    figure is among the readings only if it is sharp, whatever its range."""
     low_pct, high_pct = rough.damping_range_pct or (0, 0)
-    is_later = 0 < rough.end - sharp.end <= WINDOW_S and uncertainty(rough) > uncertainty(sharp)
-    return is_later and low_pct < (sharp.damping_pct or 0) < high_pct
+    is_rougher = sharp.damping_pct is None or uncertainty(rough) > uncertainty(sharp)
+    is_later = 0 < rough.end - sharp.end <= WINDOW_S and is_rougher
+    return is_later and low_pct < (sharp.damping_pct or sharp.falling_from_pct or 0) < high_pct
 
 
 def _standing_readings(alarm: Statement, evidence: Evidence) -> list[Reading]:

@@ -234,3 +234,16 @@ async def test_a_crowd_gets_through_a_store_whose_handshakes_are_slow(tmp_path, 
         link.send(b"in")
     assert len({await asyncio.wait_for(inbox.messages.get(), 30) for _ in areas}) == 40
     server.close()
+
+
+@pytest.mark.parametrize("steps", range(8))
+async def test_a_node_that_is_stopped_as_it_starts_leaves_its_port_free(tmp_path, steps):
+    store = NodeContext(tmp_path, create_local(tmp_path, 2, 1), "store-0")
+    starting = asyncio.create_task(serve(store, store.node.port, Inbox(), {"area": SMALL}))
+    for _ in range(steps):
+        await asyncio.sleep(0)
+    if starting.cancel():
+        await asyncio.wait([starting])
+    else:
+        starting.result().close()
+    (await serve(store, store.node.port, Inbox(), {"area": SMALL})).close()

@@ -353,9 +353,16 @@ async def serve(
     def new_link() -> Link:
         return Link(gate, handler, Session(tls, None))
 
-    return await asyncio.get_running_loop().create_server(
-        Porter(new_link, takes_stripes), context.node.host, port, backlog=BACKLOG
+    porter, host = Porter(new_link, takes_stripes), context.node.host
+    server = await asyncio.get_running_loop().create_server(
+        porter, host, port, backlog=BACKLOG, start_serving=False
     )
+    try:
+        await server.start_serving()
+    except BaseException:  # asyncio would go on listening for a task that is cancelled here
+        server.close()
+        raise
+    return server
 
 
 async def dial(

@@ -21,6 +21,7 @@ Older pages say *liar* for a faulty area, and *half* for an area's primary or it
 - [Fast swings, and swings in voltage](fast-and-voltage-swings.md)
 - [From the areas' swings to notices](notices.md)
 - [Judging a swing by its odds](swing-odds.md)
+- [Two plain rules beside the odds](plain-rules-for-swings.md)
 - [When a swing is a warning](warnings.md). Its first design was replaced by its second, and [the odds](swing-odds.md) have replaced several of its tests.
 - [Forced or natural](forced-oscillations.md). [A swing's history](swing-history.md) has since simplified its rule.
 - [Judging a swing by its history](swing-history.md)
@@ -36,6 +37,7 @@ Older pages say *liar* for a faulty area, and *half* for an area's primary or it
 How one area fits its samples:
 
 - [The local estimator](local-estimator.md)
+- [Telling a harmonic from a mode](harmonics.md)
 - [The fit in Python, with three kernels](python-fit.md)
 - [Finding where a disturbance began](onsets.md)
 - [Tying the modes' phases to one disturbance](disturbance-phases.md)
@@ -99,6 +101,7 @@ What is still missed, and how that is measured:
 ## Events and alarms
 
 - [One tracker, and alarms that liars cannot bend](tracker.md)
+- [Confirming late windows with the leader's function](late-windows.md)
 - [One account of each swing](one-account.md)
 - [The judge as a pure function](pure-judge.md)
 - [One right alarm for each swing](one-right-alarm.md)
@@ -140,12 +143,15 @@ What is still missed, and how that is measured:
 - [Two concentrators, and each PMU once](two-concentrators.md)
 - [Reading and analyzing long recordings](reading-recordings.md)
 - [Studying an archive](study.md)
+- [A study decides its areas once](study-areas.md)
 - [Why there is no STTP input](sttp.md)
 
 ## Raw samples
 
 - [Store first, and rule on the layout later](store-first.md)
 - [When areas talk to stores](shipping.md)
+- [The room on a store](room-on-a-store.md)
+- [What one area can cost another node](what-an-area-can-cost.md)
 - [Knowing what is missing](acknowledged-ranges.md). Its rules for several streams were replaced by those of the next page.
 - [Acknowledging each stream by itself](stream-ranges.md)
 - [What a replay lacks, and what it rests on](replay-remarks.md)
@@ -237,6 +243,7 @@ The leader and the stores:
 - [Simulating the whole cluster](simulation.md)
 - [A fleet that is weeks old](endurance.md)
 - [Two hours with rolling restarts](soak.md)
+- [Making the tests' verdict one that can be trusted](trusting-the-tests.md)
 - [Leads that are still to be tried](leads.md)
 
 ## The source and the manual

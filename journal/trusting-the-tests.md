@@ -1,0 +1,48 @@
+# Making the tests' verdict one that can be trusted
+
+## The problem
+
+Three tests failed in one run of a commit that had passed twice. A review also named twenty tests that could fail by chance, and two marks of open bugs that could not fail at all.
+
+## The three failures
+
+**The random runs of ranges** failed on two seeds at once. There were two causes.
+
+- The test counted a store's copies and then stopped it, and the store could take a batch in between. It now counts as the disk closes.
+- With that mended, 294 runs passed. But one run of 120 failed under stalls, with a port that was in use. We first suspected two tests with one address, but those are reserved. The cause was in the product: asyncio goes on listening if `create_server` is cancelled in its last step. A store that was stopped as it started kept its port, with its disk closed. `serve` now closes it. A real node's process ends then, so only tests could see this.
+
+**A package gave another peak than the cluster,** 42.3 mHz for 43.7. We expected a window with missing samples, but every window's size was the same in both. Analysing one package with its first 0 to 24 s left out gave peaks of 42.2 to 43.9, and the very figure of the failure.
+
+A tone's peak leaves out what no area had yet warned of. When an area warns depends on the ambient level that it has learnt, and so on when it started, which load changes. No package holds that history, and the manual says so. The test now compares the size in every steady window, and the peaks wherever the warnings are the same. It passed on all 240 pairs of 16 such starts.
+
+Making the peak independent of the warnings was not built. It would count a ringdown that comes just before a tone into that tone's size.
+
+## The free disk
+
+Seven tests failed with under 8 GiB free. Every test, and every program that a test starts, now sees its disk as half of 200 GiB (`tests/support/roomy`). A disk that a test mounts stays as it is.
+
+## Stalls
+
+The seven, and the eight others that run in one process, ran 20 times each with 7 GiB free and a stall of 0.25 s after every 50 ms of work. The only failure was the port above. So they were not moved to virtual time. The tests that start whole clusters were not run with stalls.
+
+## Marks that could not fail
+
+The mark for live tests accepted any error and any success, and that for estimators any success. Fourteen such cases were passing.
+
+There is now one mark, and it is strict. A wait for the rig that gives up does not count as the bug. Three of the fourteen were second tests of bugs that another test shows, and are now plain tests. For the others we tried further seeds.
+
+| Bug | Seeds tried | That showed it |
+|---|---|---|
+| JE38 | 5 | 3 |
+| XM4 | 6 | 3 |
+| VM3 | 8 | 3 |
+| UW2 | 28 | 1 |
+| VM4 | 36 | 1 |
+| JE12 | 71 | 1 |
+| JE20 | 100 | 1 |
+| JE6 | 1,107 | 1 |
+| DY5 | 24 | 0 |
+| ES24 | 193 | 0 |
+| AD18 | 279 | 0 |
+
+The search stopped at three, at one for JE6, or when its time was up. Each old seed stays, as a case that must pass. A strict mark can fail on a processor whose rounding hides its bug. We prefer that to a mark that says nothing.

@@ -117,6 +117,8 @@ These are from one run each, on three cores of a busy machine, with 2,000 PMUs o
 | Waveforms of 10 s | 16.6 s |
 | A download of 12 s of frames, and of 4 s as CSV | 1.2 s and 6.1 s |
 
+`tests/liars/test_extreme_messages.py` ran for 17 minutes, on seeds 1 to 69. The most lines that a node ran at once were 36,000 in a coordinator, 80,000 in a store and 67,000 in a gateway. It has one liar, and counts no time that is spent in C or in SQLite. No cluster with many liars has been run.
+
 ## Wrong guesses
 
 - The first limit on waveforms was 0.2 s for each second. The area above needs 1.7 s.

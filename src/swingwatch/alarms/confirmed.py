@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import islice
+from math import inf
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.grounds import UNRESOLVED, Ground, holds_zero, standing_damping
 from swingwatch.alarms.rules import (
     HOLD_S,
+    MARGIN_FACTOR,
     NEWS_FACTOR,
     RECORDS_TO_CLEAR,
     RULES,
@@ -33,6 +35,7 @@ from swingwatch.signals.swing import SAME_SWING_HZ, same_swing
 RESTATE_EVERY_S = 6
 YOUNG_S = 4  # for so long after it rose, an alarm may have a poor frequency
 CLOSE_SHARE = 0.2  # of its frequency, by which a swing of three cycles can be misplaced
+MASKED_WITHIN_HZ = 2 / WINDOW_S
 ABOUT_DAMPING = "withheld", "poorly_damped", "low_damping"
 
 
@@ -300,7 +303,18 @@ def _unsupported(alarm: Alarm, is_better_damped: bool, evidence: Evidence) -> It
         yield Call(alarm, said, Level(alarm.rank - 1))
     else:
         is_unproved = alarm.kind in ABOUT_DAMPING and not grounds.has_read_well(alarm, evidence)
-        yield ending(alarm, "lapsed" if is_unproved else "cleared")
+        yield ending(alarm, "lapsed" if is_unproved or _is_masked(alarm, evidence) else "cleared")
+
+
+def _is_masked(alarm: Alarm, evidence: Evidence) -> bool:
+    """Areas lose sight of a swing beside a far larger one, so they cannot say that it has gone."""
+    sizes = (each for look in evidence.windows(HOLD_S) for each in look.sizes)
+    return any(
+        abs(hz - (alarm.frequency_hz or inf)) <= MASKED_WITHIN_HZ
+        and not alarm.is_about(alarm.kind, hz)
+        and size.scale > MARGIN_FACTOR * alarm.size.scale
+        for hz, size in sizes
+    )
 
 
 def _since_last_seen(alarm: Alarm, evidence: Evidence) -> tuple[list[Look], set[int]]:

@@ -8,9 +8,10 @@ from itertools import chain
 from msgspec.structs import replace
 
 from swingwatch.alarms import confirmed, disputed, monitor, unconfirmed
+from swingwatch.alarms.absence import outdated
 from swingwatch.alarms.alarm import AlarmEvent, Statement, raised
 from swingwatch.alarms.book import Book
-from swingwatch.alarms.calls import Call, change_for
+from swingwatch.alarms.calls import Call, change_for, ending
 from swingwatch.alarms.evidence import UNJUDGED, Evidence
 from swingwatch.alarms.rules import HOLD_S, RULES, Level
 from swingwatch.config import GatewaySettings
@@ -31,6 +32,8 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
             book.apply(event := _with_age(event, age_s))
             yield event
 
+    if evidence.last_added:
+        yield from made([ending(each, "lapsed") for each in outdated(book.active(), evidence)])
     for _ in range(MOST_ROUNDS if evidence.last_added else 0):
         sure = [*_present_calls(evidence, book), *confirmed.earlier_calls(evidence, book)]
         if event := next(made([*sure, *disputed.calls(evidence, book)]), None):

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, takewhile
 
 from swingwatch.alarms.alarm import Statement
 from swingwatch.alarms.book import Book
@@ -84,7 +84,8 @@ def _call(
     elif said and may_rise:
         yield Call(None, said, ALERT)
     elif alarm and now - alarm.raised_at >= HOLD_S:
+        untroubled = takewhile(lambda look: kind not in look.troubles, evidence.newest_first())
         if may_clear:
             yield ending(alarm, "cleared")
-        elif len(list(evidence.seeing())) >= LAPSE_WINDOWS:
+        elif sum(look.sees_grid for look in untroubled) >= LAPSE_WINDOWS:
             yield ending(alarm, "lapsed")

@@ -70,3 +70,12 @@ def test_ids_are_plain_sequences_again_beyond_all_that_can_have_been_lost(rig):
     reused = reused_sequences(rig.shared.head.lost_after, first := rig.shared.entries[3])
     assert len(reused) >= 8 * 300
     assert str(Position.of(replace(first, sequence=reused.stop), reused)) == str(reused.stop)
+
+
+async def test_nc12_a_client_resumes_by_the_id_that_follow_gave_it(restored):
+    async def first_after(given):
+        async with asyncio.timeout(30), aclosing(follow(restored.urls[:1], given)) as items:
+            records = (getattr(each, "published", each) async for each in items)
+            return await anext(each async for each in records if hasattr(each, "sequence"))
+
+    assert (await first_after((await first_after(3)).id)).sequence == 5

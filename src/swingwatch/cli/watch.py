@@ -3,12 +3,14 @@
 import argparse
 import asyncio
 import ssl
+import sys
 from pathlib import Path
 
 from swingwatch.cli.arguments import TOKEN_VARIABLE, gateway_token, gateway_url
 from swingwatch.cli.terminal import Terminal
 from swingwatch.errors import UserError
-from swingwatch.gateway.follow import follow
+from swingwatch.gateway.follow import Late, Published, follow
+from swingwatch.gateway.positions import Position
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -20,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--json", action="store_true", help="each whole record, as one JSON object a line"
     )
     parser.add_argument(
-        "--after", type=_sequence, metavar="SEQUENCE", help="resume after this record (0: all)"
+        "--after", type=_record_id, metavar="ID", help="resume after this record (0: all)"
     )
     parser.add_argument("--ca", type=Path, metavar="PEM", help="the authority to trust for https")
 
@@ -36,15 +38,23 @@ async def _watch(options: argparse.Namespace) -> None:
     token = gateway_token()
     terminal = Terminal(options.json)
     alarms = asyncio.create_task(terminal.follow_alarms(options.url, token, options.ca))
+    last = None
     try:
         async for item in follow(options.url, options.after, token=token, authority=options.ca):
             terminal.show(item)
+            own = item.published if isinstance(item, Late) else item
+            last = own if isinstance(own, Published) else last
     finally:
+        if last and last.id != str(last.sequence):
+            print(f"To resume, give --after {last.id}", file=sys.stderr)
         alarms.cancel()
         await asyncio.gather(alarms, return_exceptions=True)
 
 
-def _sequence(text: str) -> int:
-    if not text.isdecimal():
-        raise argparse.ArgumentTypeError(f"{text!r} is not a record's sequence number")
-    return int(text)
+def _record_id(text: str) -> str:
+    try:
+        return str(Position.read(text))
+    except ValueError:
+        raise argparse.ArgumentTypeError(
+            f"{text!r} is not a record's sequence number or id"
+        ) from None

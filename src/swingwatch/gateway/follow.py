@@ -63,6 +63,7 @@ class Published(NamedTuple):
     url: str  # the gateway that delivered it first
     received_s: float  # by this machine's wall clock
     is_current: bool = True  # false for an old revision or refusal
+    id: str = ""  # to resume after it. That is its sequence, except after a ledger has lost records
 
 
 class Late(Overdue, kw_only=True):
@@ -152,13 +153,14 @@ async def learning(urls: Sequence[str], authority: Path | None) -> AsyncIterator
 
 async def follow(
     urls: Sequence[str],
-    after_sequence: int | None = None,
+    after_sequence: int | str | None = None,
     *,
     token: str | None = None,
     authority: Path | None = None,
 ) -> AsyncIterator[Published | Overdue]:
     """Every record after `after_sequence` (default: from now), and each overdue window, for ever.
 
+    To resume, give the `id` of the last record.
     An estimate that is no longer current as it is handed over comes as `Late`.
     """
     merger = _Merger(urls, after_sequence)
@@ -179,11 +181,11 @@ async def follow(
 
 
 class _Merger:
-    def __init__(self, urls: Sequence[str], after_sequence: int | None) -> None:
+    def __init__(self, urls: Sequence[str], after_sequence: int | str | None) -> None:
         self.urls = list(dict.fromkeys(urls))
         self.unread: asyncio.Queue[Published | Overdue | UserError] = asyncio.Queue()
-        self._sequence = after_sequence
-        self._position = None if after_sequence is None else Position(after_sequence)
+        self._position = None if after_sequence is None else Position.read(str(after_sequence))
+        self._sequence = self._position.sequence if self._position else None
         self._hash: str | None = None  # of the last record
         self._owed_end: int | None = None  # the first window that a stream with no position owes
         self._lags = {url: asyncio.Event() for url in self.urls}
@@ -238,8 +240,8 @@ class _Merger:
                     asked_s = None
                 elif event.name in ("record", "late") and event.id is not None:
                     if self._sequence is None or event.id == self._sequence + 1:
-                        self._accept(event.id, event.data, url, is_late=event.name == "late")
-                        self._position = Position(event.id, event.hash)
+                        position = Position(event.id, event.hash)
+                        self._accept(position, event.data, url, is_late=event.name == "late")
                     elif event.id > self._sequence:
                         return
         raise ConnectionError("the gateway closed it")
@@ -262,13 +264,14 @@ class _Merger:
         if asked_s is None and heard_s + bounds.most_s - time_s > self._usual_lags_s[url]:
             self._lags[url].set()
 
-    def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
+    def _accept(self, position: Position, body: bytes, url: str, *, is_late: bool) -> None:
         received_s, now_s = time.time(), self._clock.now_s()
         record = decode_record(body)
         if self._hash and record.previous_hash not in (None, self._hash):
             raise UserError(f"{url} serves a ledger that has lost record {self._sequence}")
+        self._position, sequence = position, position.sequence
         self._sequence, self._hash = sequence, Entry(sequence, body).hash
-        item = Published(record, body, sequence, url, received_s)
+        item = Published(record, body, sequence, url, received_s, id=str(position))
         is_late |= can_be_late(record) and self._deadlines.is_late(record.window.end, now_s)
         self._deadlines.see(record)
         self.unread.put_nowait(_late(item, now_s) if is_late else item)

@@ -10,9 +10,10 @@ from support.archives import HOUR, RATE, table
 from support.records import record
 
 from swingwatch import open_study
+from swingwatch.gateway.history.digest import ranges_in
 from swingwatch.record import Withheld
 from swingwatch.study.console.app import SHARED, make_app
-from swingwatch.study.courses import courses, ranges_in
+from swingwatch.study.courses import courses
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 

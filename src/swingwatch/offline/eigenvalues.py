@@ -17,12 +17,13 @@ import numpy as np
 from msgspec import Struct
 
 from swingwatch.errors import UserError
-from swingwatch.gateway.history.digest import troughs_in
+from swingwatch.gateway.history.digest import ranges_in, troughs_in
 from swingwatch.offline.compare import shaped
 from swingwatch.offline.pairing import LEAST_SHAPED, Shaped, cost, likeness, partners
 from swingwatch.offline.pooled import Pooled
 from swingwatch.phasor.names import folded, printable, shown, some_of
 from swingwatch.record import Mode, Record
+from swingwatch.signals.swing import same_swing
 
 POLE, FIGURES, NAME = ("real", "imag"), ("frequency_hz", "damping_pct"), "name"
 # As tools head them. Another unit would make it another number.
@@ -213,9 +214,11 @@ def check_fit(fit: Pooled, table: Path) -> ModelCheck:
 
 def check_records(records: Iterable[Record], names: Mapping[int, str], table: Path) -> ModelCheck:
     """Each series' certified modes, by their medians. The interval is that of a typical estimate,
-    since estimates that share their samples do not narrow it."""
-    model, by_series = read_eigenvalues(table), defaultdict(list)
+    since estimates that share their samples do not narrow it. A poorly damped ambient mode often
+    has only a range, so one that was withheld for most of the span is given by that."""
+    model, by_series, ambient = read_eigenvalues(table), defaultdict(list), []
     for record in records:
+        ambient += [record] * (record.series == "ambient")
         areas = sorted([*record.contributing, *record.silent, *(e.area for e in record.excluded)])
         trusted = set(record.contributing)
         for mode in (mode for mode in record.modes if mode.kind == "natural"):
@@ -230,9 +233,17 @@ def check_records(records: Iterable[Record], names: Mapping[int, str], table: Pa
         troughs = troughs_in(np.array([mode.frequency_hz for mode, _ in own]))
         for places in np.split(np.arange(len(own)), troughs):
             measured.append(_typical(series, [own[at] for at in places], names))
+    certified_hz = [each.shaped.frequency_hz for each in measured if each.series == "ambient"]
+    ranges = [
+        Measured("ambient", None, (low, high), Shaped(hz, {}))
+        for _, hz, low, high in ranges_in(0, ambient)
+        if not any(same_swing(hz, own) for own in certified_hz)
+    ]
+    measured = sorted(measured + ranges, key=lambda each: (each.series, each.shaped.frequency_hz))
     if not measured:
         raise UserError("no mode was certified in that span, so choose another")
     words = f"the medians of {sum(map(len, by_series.values()))} certified estimates"
+    words += ", and of withheld modes' ranges" * bool(ranges)
     return ModelCheck(words, _matches(measured, model))
 
 

@@ -13,7 +13,9 @@ MOST_LEVELS_TOLD = 4
 
 
 class Life(NamedTuple):
-    gravest: Alarm  # as it stood when it first had its highest level, and a source if it got one
+    gravest: (
+        Alarm  # as it first stood at its highest level, with any source, or as it grew the most
+    )
     ended_at: float | None
     levels: tuple[tuple[float, str], ...]  # when it rose and each time its level changed
 
@@ -90,9 +92,14 @@ def lives_of(log: Iterable[AlarmEvent]) -> list[Life]:
         if alarm.level != levels[-1][1] and alarm.ended_at is None:
             levels += ((change.at, alarm.level),)
         gravest = lives[alarm.id].gravest if alarm.id in lives else alarm
-        gravest = max(gravest, alarm, key=lambda a: (a.confirmed, a.rank, bool(a.source_areas)))
+        gravest = max(gravest, alarm, key=_gravity)
         lives[alarm.id] = Life(gravest, alarm.ended_at, levels)
     return list(lives.values())
+
+
+def _gravity(alarm: Alarm) -> tuple[bool, int, float, bool]:
+    grown = alarm.size.scale if alarm.kind == "growing" else -inf
+    return alarm.confirmed, alarm.rank, grown, bool(alarm.source_areas)
 
 
 def changes_between(before: list[Life], after: list[Life]) -> list[Change]:

@@ -12,41 +12,26 @@ from msgspec import Struct
 
 from swingwatch.config import NamedMode
 from swingwatch.gateway.history.baselines import Baseline, baselines
-from swingwatch.gateway.history.digest import READING, troughs_in
-from swingwatch.record import Record
+from swingwatch.gateway.history.digest import READING, Range
+from swingwatch.record import Series
 from swingwatch.signals.swing import same_swing
 
-NO_EVIDENCE = "too_few_witnesses", "forced_or_undamped"  # such a range may be liars', or a tone's
-
 Reading = tuple[int, int, float, float, float]  # as READING
-Range = tuple[int, float, float, float]  # a period's start, Hz, and the damping's bounds in %
 
 
 class Course(Struct):
     baseline: Baseline
     ranges: list[tuple[int, float, float]]  # The lowest range of each step that has one.
+    told: list[tuple[int, float]] = []  # The steps and the figures of its events and alarms.
 
     def lowest(self) -> tuple[float, float, int] | None:
         """The bounds and the start of its least damped step. A certified figure is both bounds."""
         steps = [(low, high, start) for start, low, high in self.ranges]
+        steps += ((pct, pct, start) for start, pct in self.told)
         for history in self.baseline.series.values():
             pct = history.damping_pct.least
             steps += zip(pct, pct, history.starts, strict=True)
         return min(steps, key=lambda step: step[0] + step[1], default=None)
-
-
-def ranges_in(start: int, records: Iterable[Record]) -> list[Range]:
-    """The medians of each ambient mode that was withheld for most of one period."""
-    ambient = [record for record in records if record.series == "ambient"]
-    withheld = (each for record in ambient for each in record.withheld)
-    rows = sorted(
-        (each.frequency_hz, *each.damping_range_pct)
-        for each in withheld
-        if each.damping_range_pct and not each.steady and each.reason not in NO_EVIDENCE
-    )
-    peaks = np.split(figures := np.array(rows), troughs_in(figures[:, 0])) if rows else []
-    medians = (np.median(peak, 0).round(3) for peak in peaks if 2 * len(peak) > len(ambient))
-    return [(start, float(hz), float(low), float(high)) for hz, low, high in medians]
 
 
 def courses(
@@ -55,8 +40,10 @@ def courses(
     named: Sequence[NamedMode],
     from_s: int,
     step_s: int,
+    told: Iterable[tuple[int, Series, float, float]] = (),
 ) -> list[Course]:
-    """By frequency. A mode that was never certified has a baseline with no series."""
+    """By frequency. A mode that was never certified has a baseline with no series. `told` is as
+    from `dampings_told`."""
     modes = baselines(np.array(readings, READING), named, from_s, step_s)
     others = [(at, 0, hz, 0, 0) for at, hz, *_ in ranges if _nearest(modes, hz) is None]
     for mode in baselines(np.array(others, READING), named, from_s, step_s):
@@ -69,6 +56,9 @@ def courses(
         for at, bounds in lowest.items():
             if at is not None and step + step_s > from_s:
                 found[at].ranges.append(bounds)
+    for at_s, _, hz, pct in told:
+        if at_s >= from_s and (at := _nearest(modes, hz)) is not None:
+            found[at].told.append((at_s // step_s * step_s, pct))
     return found
 
 

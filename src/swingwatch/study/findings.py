@@ -10,10 +10,10 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.sightings import is_blind
-from swingwatch.gateway.history.digest import readings_in
+from swingwatch.gateway.history.digest import Range, ranges_in, readings_in
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
-from swingwatch.study.courses import Range, Reading, ranges_in
+from swingwatch.study.courses import Reading
 from swingwatch.study.spans import extend, joined, without
 
 ONE_SPELL_S = 60  # an area that falls silent again so soon is listed once

@@ -74,7 +74,8 @@ def make(
             known_names = names_in(store) if store.parts() else {}
         _check_resumable(store, recipe, stamps)
         with dask_pool(dask, is_told) if dask else local_pool(options.jobs, is_told) as pool:
-            files = _look_into_all(store, pool, folder, recipe, stamps)
+            seen = {name for name in stamps if dask and (folder / name).exists()}
+            files = _look_into_all(store, pool, folder, recipe, stamps, seen)
             catalogue = Catalogue(files, recipe, known_names)
             if not any(end_s - start_s >= WINDOW_S for start_s, end_s in catalogue.spans):
                 raise UserError(_why_empty(folder, files, recipe))
@@ -82,7 +83,7 @@ def make(
             contents = Contents.of(escaped(str(folder)), catalogue, files)
             if say:
                 say(contents.lines())
-            _work_out_all(store, pool, folder, recipe, parts)
+            _work_out_all(store, pool, folder, recipe, parts, seen)
         told = set(contents.notes)
         contents.add_troubles(store.parts())
         if say and (notes := [note for note in contents.notes if note not in told]):
@@ -114,14 +115,16 @@ def _check_resumable(store: Store, recipe: Recipe, stamps: dict[str, str]) -> No
 
 
 def _look_into_all(
-    store: Store, pool: Pool, folder: Path, recipe: Recipe, stamps: dict[str, str]
+    store: Store, pool: Pool, folder: Path, recipe: Recipe, stamps: dict[str, str], seen: set[str]
 ) -> list[File]:
-    """A file that could not be read is always tried again, since its cause may have passed."""
+    """A file that could not be read is always tried again, since its cause may have passed.
+    `seen` are the files that another machine's worker must see too."""
     known = store.files()
     kept = {name for name, file in known.items() if file.spans and file.stamp == stamps.get(name)}
     store.put_files([], gone=known.keys() - stamps.keys())
     due = [name for name in stamps if name not in kept]
-    tasks = ((partial(_look_into, folder, recipe, name, stamps[name]), 1) for name in due)
+    look = partial(_look_into, folder, recipe)
+    tasks = ((partial(look, name, stamps[name], seen & {name}), 1) for name in due)
     for files in pool.results("Reading the files", tasks, len(due)):
         _check_nothing_is_lost(store, known, files)
         store.put_files(files)
@@ -140,7 +143,7 @@ def _check_nothing_is_lost(store: Store, known: dict[str, File], files: list[Fil
 
 
 def _work_out_all(
-    store: Store, pool: Pool, folder: Path, recipe: Recipe, parts: list[Part]
+    store: Store, pool: Pool, folder: Path, recipe: Recipe, parts: list[Part], seen: set[str]
 ) -> None:
     wanted, stored = {part.fingerprint(): part for part in parts}, store.parts()
     kept = {d.fingerprint for d in stored if d.fingerprint in wanted and store.is_sound(d)}
@@ -149,22 +152,23 @@ def _work_out_all(
     if due or outdated:
         store.drop_parts(outdated)
     run = uuid4().hex
-    tasks = [(partial(_work_out, folder, recipe, part, run), part.seconds()) for part in due]
+    work = partial(_work_out, folder, recipe)
+    tasks = [(partial(work, p, run, seen & {f.name for f in p.files}), p.seconds()) for p in due]
     title = f"Analyzing {len(due)} of {len(parts)} parts"
     for results in pool.results_in_runs(title, tasks):
         for done, periods, terminals in results:
             store.put_part(done, periods, terminals)
 
 
-def _look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
-    check_worker(folder, recipe)
+def _look_into(folder: Path, recipe: Recipe, name: str, stamp: str, seen: set[str]) -> File:
+    check_worker(folder, recipe, seen)
     return look_into(folder, recipe, name, stamp)
 
 
 def _work_out(
-    folder: Path, recipe: Recipe, part: Part, run: str
+    folder: Path, recipe: Recipe, part: Part, run: str, seen: set[str]
 ) -> tuple[Done, dict[int, bytes], dict[int, bytes]]:
-    check_worker(folder, recipe)
+    check_worker(folder, recipe, seen)
     left = kept_for(run) or Leftovers()
     found = work_out(folder, recipe, part, advance, left)
     keep_for(run, left)

@@ -54,11 +54,16 @@ def cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def check_worker(folder: Path, recipe: Recipe) -> None:
-    """A worker that cannot see the archive must not report its files as bad."""
+def check_worker(folder: Path, recipe: Recipe, names: Iterable[str] = ()) -> None:
+    """A worker that cannot see the archive must not report its files as bad. `names` are files that
+    the command has seen, as a mount point is a folder even with nothing mounted."""
     host = os.uname().nodename
     if not folder.is_dir():
         raise UserError(f"the worker on {host} has no folder {folder}")
+    if name := next((name for name in names if not (folder / name).exists()), None):
+        raise UserError(
+            f"the worker on {host} has no file {folder / name}: mount the archive there"
+        )
     if release() != recipe.release:
         raise UserError(f"the worker on {host} has swingwatch {release()}, not {recipe.release}")
 

@@ -1,6 +1,7 @@
 """A finished study: what it holds, and what it says under its own settings or under others."""
 
 import math
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -109,8 +110,12 @@ class SavedStudy:
         return associations(readings, store.terminals, store.folder, named, names, int(end))
 
     def associations(self, until: int | None = None) -> DataFrame:
-        """The same, with one row for each mode and signal, or for a mode that has none."""
-        return tables.associations(self.associated(until), self.contents.names)
+        """The same, with one row for each mode and signal, or for a mode that has none. It warns
+        of each file that it could not use."""
+        found = self.associated(until)
+        for problem in found.problems:
+            warnings.warn(problem, stacklevel=2)
+        return tables.associations(found, self.contents.names)
 
     def checked(self, model: FileName, from_s: float | None, to_s: float | None) -> ModelCheck:
         if to_s is None:

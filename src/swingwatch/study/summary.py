@@ -9,6 +9,7 @@ from swingwatch.arrays import WINDOW_S
 from swingwatch.events.size import Size
 from swingwatch.events.words import describe_event, moment
 from swingwatch.gateway.history.digest import PERIOD_S
+from swingwatch.gateway.report.material import dampings_told
 from swingwatch.offline.story import most
 from swingwatch.study.changes import Change, Life
 from swingwatch.study.contents import MOST_LISTED, Contents, at_most
@@ -37,9 +38,8 @@ def summary(
 def _sections(contents: Contents, findings: Findings, lives: list[Life]) -> dict[str, list[str]]:
     gravest = most(lives, MOST_LISTED, Life.gravity)
     largest = most(findings.events, MOST_LISTED, lambda event: Size.of(event, "peak").scale)
-    modes = courses(
-        findings.readings, findings.ranges, findings.settings.modes, contents.start, PERIOD_S
-    )
+    named, told = findings.settings.modes, dampings_told(findings.events, findings.alarms)
+    modes = courses(findings.readings, findings.ranges, named, contents.start, PERIOD_S, told)
     gaps = [f"{moment(g.start)} to {moment(g.end)}  {contents.why(g)}" for g in findings.gaps]
     confirmed = sum(event.confirmed for event in findings.events)
     return {

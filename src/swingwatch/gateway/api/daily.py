@@ -2,7 +2,7 @@
 
 import asyncio
 from contextlib import suppress
-from datetime import date, datetime, time, timedelta
+from datetime import date, datetime, time, timedelta, tzinfo
 from typing import get_args
 
 from swingwatch.errors import UserError
@@ -33,9 +33,7 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     """One of the last 30 days, by default yesterday, as one page: the modes against their usual
     bands, the events, the alarms and each PMU's availability."""
     now_s = int(gateway.clock.now_s())
-    if not (zone := zone_named(timezone)):
-        raise Problem(400, "timezone must be like Europe/Oslo or UTC-05:00")
-    today = datetime.fromtimestamp(now_s, zone).date()
+    today = datetime.fromtimestamp(now_s, zone := zone_of(timezone)).date()
     day = day or today - timedelta(1)
     if not today - timedelta(seconds=KEPT_S) < day <= today:
         raise Problem(400, "day must be one of the last 30")
@@ -62,6 +60,12 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     readings, title = readings[readings["start"] < to_s], f"Oscillations on {day} ({timezone})"
     material = Day(title, from_s, to_s, notes, readings, events, alarms, gateway.context)
     return page_response(await drawn(material), f"day-{day}.html")
+
+
+def zone_of(timezone: str) -> tzinfo:
+    if not (zone := zone_named(timezone)):
+        raise Problem(400, "timezone must be like Europe/Oslo or UTC-05:00")
+    return zone
 
 
 async def events_of_day(gateway: Gateway, from_s: int, to_s: int) -> list[Event]:

@@ -10,9 +10,11 @@ from aiohttp import web
 from msgspec import Meta
 
 from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.shift import deeds_of
 from swingwatch.archive.messages import MAX_HOLD_MS
 from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
+from swingwatch.gateway.alarms.desk import notes_on
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
@@ -30,6 +32,7 @@ from swingwatch.gateway.history.event_index import Query
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, STORED_WITHIN_S, areas_of
 from swingwatch.gateway.report.package import Manifest, PackedArea, pack
 from swingwatch.gateway.service import Gateway
+from swingwatch.ledger.client import Unavailable
 from swingwatch.record import Series
 
 routes = Routes()
@@ -76,8 +79,16 @@ async def event(gateway: Gateway, id: EventId) -> object:
 async def report(gateway: Gateway, id: EventId) -> object:
     """An event's report, as one page to print or mail."""
     found = await event_of(gateway, id)
-    page = await gateway.reporter.report(found, await gateway.alarms_of(found))
+    page = await _report(gateway, found, await gateway.alarms_of(found))
     return page_response(page, f"event-{found.id}.html")
+
+
+async def _report(gateway: Gateway, event: Event, alarms: list[AlarmEvent]) -> bytes:
+    try:
+        written = await notes_on(gateway, event, {each.alarm.id for each in alarms})
+    except Unavailable:
+        return await gateway.reporter.report(event, alarms, None)
+    return await gateway.reporter.report(event, alarms, deeds_of([], written, gateway.names))
 
 
 def page_response(page: bytes, name: str) -> web.Response:
@@ -116,7 +127,7 @@ async def package(
             }
             every = {*present, *asked}
             files = {
-                "report.html": await gateway.reporter.report(found, alarms),
+                "report.html": await _report(gateway, found, alarms),
                 "records.jsonl": b"",
             }
             for series in get_args(Series):

@@ -4,6 +4,7 @@ and its docstring says what it gives. The checks of a request and /openapi.json 
 
 import asyncio
 import inspect
+import re
 from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Annotated, Any, NamedTuple
@@ -122,6 +123,8 @@ def parsed(text: object, wanted: Any) -> Any:
     except msgspec.ValidationError as error:
         if "regex" in str(error) and "$.areas" in str(error):
             raise Problem(400, "give the areas by their numbers, such as 0,3") from None
+        if long := re.fullmatch(r"Expected `str` of length <= (\d+) - at `\$\.(\w+)`", str(error)):
+            raise Problem(400, f"the {long[2]} can have at most {long[1]} characters") from None
         raise Problem(400, f"{error}. /openapi.json says what each parameter takes") from None
 
 

@@ -21,17 +21,32 @@ from swingwatch.gateway.service import Gateway
 routes = Routes()
 
 SHIFT_S = 12 * 3600
-COLUMNS = ("time_utc", "what", "by", "alarm", "event", "level", "text", "verdict", "cause")
+COLUMNS = (
+    "time_utc",
+    "what",
+    "by",
+    "alarm",
+    "event",
+    "level",
+    "text",
+    "verdict",
+    "cause",
+    "end_utc",
+)
 Text = Annotated[str, Meta(max_length=2000)]
 
 
 @routes.add("/v1/alarms/{id}/notes", {"deeds": [Deed]})
 async def alarm_notes(gateway: Gateway, id: str) -> object:
-    """An alarm's acknowledgements, notes and verdicts, oldest first."""
+    """An alarm's acknowledgements, and the notes and verdicts on it and on its events, oldest
+    first."""
     actions = await gateway.alarms.log.actions()
     notes = [each for each in actions if isinstance(each, Note) and each.alarm == id]
     if not (changes := await gateway.alarm_copy.life_of(id, gateway.alarms.log)):
         raise Problem(404, "the log has no such alarm")
+    found = [await gateway.events.get(own) for own in {c.alarm.event for c in changes} if own]
+    for event in {each.id: each for each in found if each}.values():
+        notes += await notes_on(gateway, event, set())
     return {"deeds": deeds_of(changes, notes, gateway.names)}
 
 
@@ -118,12 +133,17 @@ async def shift_table(
 
 def _table(found: Shift) -> bytes:
     rows: list[tuple[str | None, ...]] = [
-        (utc(a.raised_at), "raised", "", a.id, a.event, a.level, a.text, a.verdict, a.cause)
+        (
+            *(utc(a.raised_at), "raised", "", a.id, a.event, a.level, a.text, a.verdict, a.cause),
+            utc(a.ended_at) if a.ended_at else "",
+        )
         for a in found.alarms
     ]
-    rows += [(utc(d.at), d.what, d.by, d.alarm, d.event, "", d.text, "", "") for d in found.deeds]
+    rows += [
+        (utc(d.at), d.what, d.by, d.alarm, d.event, "", d.text, "", "", "") for d in found.deeds
+    ]
     if found.known_from:
-        rows.append((utc(found.known_from), "the log has dropped all before this", *[""] * 7))
+        rows.append((utc(found.known_from), "the log has dropped all before this", *[""] * 8))
     return encode_rows([COLUMNS, *sorted(rows, key=lambda row: row[0] or "")], "utf-8-sig")
 
 
@@ -131,6 +151,8 @@ async def _shift(gateway: Gateway, from_s: float | None, to_s: float | None) -> 
     now_s = round(gateway.clock.now_s(), 3)
     to_s = now_s if to_s is None else min(to_s, now_s)
     from_s = max(0, to_s - SHIFT_S) if from_s is None else from_s
+    if from_s > now_s:
+        raise Problem(400, "the span must not start in the future")
     check_span(from_s, to_s)
     return await shift_between(gateway, from_s, to_s)
 

@@ -10,7 +10,7 @@ export const arrivals = new EventTarget();
 export class Remote {
   value = null;
   error = null;
-  #isUnknown = false;
+  #isRefused = false;
   #path = null;
   #version = null;
   #request = null;
@@ -34,12 +34,12 @@ export class Remote {
     const [value, error, status] = await request.then((answer) => [answer, null], (failure) => [null, failure.message, failure.status]);
     if (request !== this.#request) return;
     [this.value, this.error, this.#request, this.#version, this.#answeredMs] = [value, error, null, version, Date.now()];
-    this.#isUnknown = status === 404;
+    this.#isRefused = status === 400 || status === 404;
     arrivals.dispatchEvent(new Event("arrival"));
   }
 
   shown(build) {
-    if (this.error) return empty(this.#isUnknown ? `${capital(this.error)}.` : `This cannot be read just now: ${this.error}.`);
+    if (this.error) return empty(this.#isRefused ? `${capital(this.error)}.` : `This cannot be read just now: ${this.error}.`);
     return this.value ? build(this.value) : empty("Loading…");
   }
 }

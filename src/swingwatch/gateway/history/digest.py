@@ -39,6 +39,8 @@ FIGURES = ("frequency_hz", "damping_pct", "amplitude_mhz")
 # One mode in one period and one series, by the medians of its certified readings.
 # So few estimates, in a period in which another mode had so many, are no mode of their own.
 STRAY_ESTIMATES, BUSY_ESTIMATES = 2, 30
+NO_EVIDENCE = "too_few_witnesses", "forced_or_undamped"  # such a range may be liars', or a tone's
+Range = tuple[int, float, float, float]  # a period's start, Hz, and the damping's bounds in %
 READING = np.dtype([("start", "<i8"), ("series", "u1"), *((name, "<f4") for name in FIGURES)])
 
 Readings = NDArray[np.void]
@@ -172,6 +174,20 @@ def troughs_in(ascending_hz: Floats) -> NDArray[np.intp]:
 
 def readings_in(start: int, standing: Iterable[Record]) -> Readings:
     return _readings_of(start, [_brief(record) for record in standing])
+
+
+def ranges_in(start: int, records: Iterable[Record]) -> list[Range]:
+    """The medians of each ambient mode that was withheld for most of one period."""
+    ambient = [record for record in records if record.series == "ambient"]
+    withheld = (each for record in ambient for each in record.withheld)
+    rows = sorted(
+        (each.frequency_hz, *each.damping_range_pct)
+        for each in withheld
+        if each.damping_range_pct and not each.steady and each.reason not in NO_EVIDENCE
+    )
+    peaks = np.split(figures := np.array(rows), troughs_in(figures[:, 0])) if rows else []
+    medians = (np.median(peak, 0).round(3) for peak in peaks if 2 * len(peak) > len(ambient))
+    return [(start, float(hz), float(low), float(high)) for hz, low, high in medians]
 
 
 def _brief(record: Record) -> _Brief:

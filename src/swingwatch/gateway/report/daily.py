@@ -6,7 +6,6 @@ from xml.etree.ElementTree import Element
 import numpy as np
 from matplotlib.figure import Figure
 
-from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.rules import settings_at
 from swingwatch.events import Event, charts, words
 from swingwatch.gateway.history.baselines import Baseline, baselines
@@ -14,7 +13,7 @@ from swingwatch.gateway.history.digest import PERIOD_S
 from swingwatch.gateway.history.looks import FOLDER, availability
 from swingwatch.gateway.report.figures import WIDTH_IN, as_svg
 from swingwatch.gateway.report.html import document, fact_list, image, node, section, table
-from swingwatch.gateway.report.material import Day
+from swingwatch.gateway.report.material import Day, dampings_told
 from swingwatch.gateway.report.page import alarm_table
 from swingwatch.record import Series
 from swingwatch.signals.swing import same_swing
@@ -60,19 +59,16 @@ def _name(mode: Baseline) -> str:
 
 
 def _lowest_told(day: Day, modes: list[Baseline]) -> dict[tuple[float, Series], float]:
-    """The lowest certified damping of each mode and series in the day's events and alarms. A
-    period's median would hide one poor ringdown between two healthy ones."""
-    told: list[Event | Alarm] = [*day.events, *(each.alarm for each in day.alarms)]
+    """The lowest certified damping of each mode and series in the day's events and alarms."""
     lowest: dict[tuple[float, Series], float] = {}
-    for each in told:
-        hz, pct, at = each.frequency_hz, each.damping_pct, each.describes_until
-        if hz and pct is not None and at and day.from_s <= at <= day.to_s and modes:
+    for at, series, hz, pct in dampings_told(day.events, day.alarms):
+        if day.from_s <= at <= day.to_s and modes:
             edge_hz, mode = min(
                 ((min(max(hz, mode.from_hz), mode.to_hz), mode) for mode in modes),
                 key=lambda own: (abs(own[0] - hz), abs(own[1].frequency_hz - hz)),
             )
             if same_swing(edge_hz, hz):
-                key = mode.frequency_hz, each.series
+                key = mode.frequency_hz, series
                 lowest[key] = min(pct, lowest.get(key, pct))
     return lowest
 

@@ -1,17 +1,18 @@
 """What a report is made from, and which span and areas of an event it covers."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.alarms.shift import Deed
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import GatewaySettings, NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.history.digest import Readings
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
-from swingwatch.record import Mode, Record
+from swingwatch.record import Mode, Record, Series
 
 BEFORE_S, AFTER_S = 50, 20
 STORED_WITHIN_S = 2
@@ -28,6 +29,7 @@ class Material:
     is_shape_fitted: bool  # or else it comes from the raw samples at its peak
     waveforms: list[Waveforms]  # of the first few areas, over the whole span
     alarms: list[AlarmEvent]
+    notes: list[Deed] | None  # on the event and on its alarms. None if the log cannot be read
     names: dict[int, str]
     settings: GatewaySettings  # with the thresholds of its own band
     gateway: str
@@ -47,6 +49,17 @@ class Day:
     alarms: list[AlarmEvent]
     context: NodeContext
     lists_pmus: bool = True  # a study has no looks at them
+
+
+def dampings_told(
+    events: Iterable[Event], alarms: Iterable[AlarmEvent]
+) -> Iterator[tuple[int, Series, float, float]]:
+    """The time, series, Hz and % of each certified damping in these. A period's median would hide
+    one poor ringdown between two healthy ones."""
+    told: list[Event | Alarm] = [*events, *(each.alarm for each in alarms)]
+    for each in told:
+        if each.frequency_hz and each.damping_pct is not None and each.describes_until:
+            yield int(each.describes_until), each.series, each.frequency_hz, each.damping_pct
 
 
 def span_shown(event: Event, now_s: float, rate: int = RATE_HZ) -> tuple[int, int]:

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from xml.etree.ElementTree import Element
 
 from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.shift import Deed
 from swingwatch.events import Event, charts
 from swingwatch.events.size import Size
 from swingwatch.events.words import (
@@ -22,6 +23,7 @@ from swingwatch.events.words import (
 from swingwatch.gateway.report import figures
 from swingwatch.gateway.report.html import document, fact_list, image, node, section, table
 from swingwatch.gateway.report.material import Material
+from swingwatch.gateway.report.shift import deed_table
 from swingwatch.signals.swing import FAST_ABOVE_HZ
 
 AREAS_NAMED = 8
@@ -33,7 +35,7 @@ NO_DAMPING = "No window gave a damping or a range for it."
 
 
 def page_of(material: Material) -> bytes:
-    event = material.event
+    event, notes = material.event, material.notes
     with charts.styled(font_pt=8.5):
         drawn = {
             "Waveforms": figures.waveform_figure(material),
@@ -49,6 +51,7 @@ def page_of(material: Material) -> bytes:
         fact_list(_facts(material)),
         *(section(title, _image(title, svg)) for title, svg in drawn.items()),
         section("Alarms and acknowledgements", alarm_table(material.alarms, "this swing")),
+        *([] if notes == [] else [section("Notes and verdicts", _notes(notes))]),
         node(
             "footer",
             f"swingwatch event {event.id}, drawn by {material.gateway} at"
@@ -84,6 +87,10 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
         yield "Drawn", f"Only {moment(material.from_s)} to {moment(material.to_s)}, around the peak"
     if partial := [each.area for each in material.waveforms if not each.is_whole]:
         yield "Gaps", f"Some raw samples of {area_names(partial, names)} could not be had"
+
+
+def _notes(notes: list[Deed] | None) -> Element:
+    return deed_table(notes) if notes else node("p", "The ledger cannot be read just now.")
 
 
 def _source_words(event: Event, names: Names) -> str:

@@ -6,6 +6,7 @@ from typing import BinaryIO
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.rules import settings_at
+from swingwatch.alarms.shift import Deed
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
@@ -31,7 +32,9 @@ class Reporter:
     def __init__(self, context: NodeContext, feed: Feed, waveforms: WaveformReader) -> None:
         self._context, self._feed, self._waveforms = context, feed, waveforms
 
-    async def report(self, event: Event, alarms: list[AlarmEvent]) -> bytes:
+    async def report(
+        self, event: Event, alarms: list[AlarmEvent], notes: list[Deed] | None
+    ) -> bytes:
         """Returns its HTML, even without raw samples. Raises Busy or Unavailable."""
         config, now_s = self._context.config, self._feed.clock.now_s()
         from_s, to_s = span_shown(event, now_s, rate := rate_for(event.frequency_hz))
@@ -64,6 +67,7 @@ class Reporter:
             is_shape_fitted=bool(fitted),
             waveforms=waveforms,
             alarms=alarms,
+            notes=notes,
             names={node.number: node.label for node in config.with_role("area")},
             settings=settings_at(hz, config.gateway),
             gateway=self._context.name,

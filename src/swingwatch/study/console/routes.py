@@ -1,7 +1,7 @@
 """The routes that a gateway answers for the present, and a study for a time of its own."""
 
 import asyncio
-from datetime import UTC, date, datetime, time
+from datetime import date, datetime, time, timedelta
 from functools import partial
 from itertools import pairwise
 from typing import Annotated, cast
@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 
 from swingwatch.events.identity import Tracks
 from swingwatch.events.words import moment
-from swingwatch.gateway.api.daily import MOST_EVENTS, events_of_day
+from swingwatch.gateway.api.daily import MOST_EVENTS, events_of_day, zone_of
 from swingwatch.gateway.api.events import page_response
 from swingwatch.gateway.api.overview import settings_shown
 from swingwatch.gateway.api.routes import Problem, Routes, Second
@@ -20,7 +20,7 @@ from swingwatch.gateway.associations.found import Associations
 from swingwatch.gateway.history.baselines import DAY_S
 from swingwatch.gateway.history.digest import PERIOD_S, READING
 from swingwatch.gateway.recent import KEPT_S, Recent
-from swingwatch.gateway.report.material import Day
+from swingwatch.gateway.report.material import Day, dampings_told
 from swingwatch.gateway.report.reporter import drawn
 from swingwatch.gateway.service import Gateway
 from swingwatch.offline.story import most
@@ -115,7 +115,8 @@ async def trend(gateway: Gateway, until: Second) -> object:
         recent.add(record, tracks.identify(record.modes, end))
         doubted = (m.damping_range_pct for m in record.withheld if m.may_be_poorly_damped)
         ranges += [(end, *bounds) for bounds in doubted if bounds and record.series == "ambient"]
-    return {"rows": list(recent.rows(0)), "ranges": ranges}
+    lacking = gateway.events.lacking(until - KEPT_S, until)
+    return {"rows": list(recent.rows(0)), "ranges": ranges, "lacking": lacking}
 
 
 @routes.add("/v1/baselines", dict, at_once=1)
@@ -131,7 +132,8 @@ async def baselines(
     step_s = next((s for s in STEPS_S if end - start <= MOST_STEPS * s), STEPS_S[-1])
     readings = [each for each in study.findings.readings if each[0] < end]
     ranges = [each for each in study.findings.ranges if each[0] < end]
-    by_step = partial(courses, readings, ranges, gateway.settings.modes, start)
+    told = [e for e in dampings_told(study.findings.events, study.findings.alarms) if e[0] <= end]
+    by_step = partial(courses, readings, ranges, gateway.settings.modes, start, told=told)
     drawn_and_finest = [await asyncio.to_thread(by_step, each) for each in (step_s, PERIOD_S)]
     modes = [
         asdict(shown.baseline) | {"ranges": shown.ranges, "lowest": finest.lowest()}
@@ -157,16 +159,17 @@ async def alarm_log(gateway: Gateway, until: Second | None = None) -> object:
 
 
 @routes.add("/v1/report", "text/html", at_once=1)
-async def report(gateway: Gateway, day: date | None = None) -> object:
-    """One of the study's days in UTC, by default its last, as one page."""
+async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC") -> object:
+    """One of the study's days, by default its last, as one page."""
     study = _study(gateway)
-    contents = study.contents
+    contents, zone = study.contents, zone_of(timezone)
     first, last = (
-        datetime.fromtimestamp(s, UTC).date() for s in (contents.start, contents.end - 1)
+        datetime.fromtimestamp(s, zone).date() for s in (contents.start, contents.end - 1)
     )
     if not first <= (day := day or last) <= last:
         raise Problem(400, f"day must be from {first} to {last}")
-    to_s = (from_s := int(datetime.combine(day, time(), UTC).timestamp())) + DAY_S
+    midnight = datetime.combine(day, time(), zone)
+    from_s, to_s = int(midnight.timestamp()), int((midnight + timedelta(1)).timestamp())
     notes = [("Study", f"Of files, from {moment(contents.start)} to {moment(contents.end)}.")]
     gaps = [gap for gap in study.findings.gaps if gap.start < to_s and gap.end > from_s]
     notes += [
@@ -177,6 +180,7 @@ async def report(gateway: Gateway, day: date | None = None) -> object:
     if len(events) >= MOST_EVENTS or len(gaps) > MOST_SHOWN:
         notes.append(("Cut short", "Not all events or gaps fit."))
     readings = np.array([each for each in study.findings.readings if each[0] < to_s], READING)
-    alarms, title = _own(gateway).alarms.up_between(from_s, to_s), f"Oscillations on {day} (UTC)"
+    alarms = _own(gateway).alarms.up_between(from_s, to_s)
+    title = f"Oscillations on {day} ({timezone})"
     material = Day(title, from_s, to_s, notes, readings, events, alarms, gateway.context, False)
     return page_response(await drawn(material), f"day-{day}.html")

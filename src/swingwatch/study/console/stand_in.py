@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, cast
 import msgspec
 
 from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.book import Action
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.events import Event
 from swingwatch.events.earlier import ListedLater
@@ -71,6 +72,7 @@ class Events:
 
     def __init__(self, study: SavedStudy) -> None:
         self._by_id, self._gaps = {e.id: e for e in study.findings.events}, study.findings.gaps
+        self._start, self._end = study.contents.start, study.contents.end
 
     async def find(self, query: Query) -> list[Event]:
         found = sorted(filter(query.matches, self._by_id.values()), key=in_order)
@@ -80,8 +82,11 @@ class Events:
         return self._by_id.get(event_id)
 
     def lacking(self, from_s: float, to_s: float) -> list[tuple[int, int]]:
-        whole = (gap for gap in self._gaps if not gap.areas)
-        return [(gap.start, gap.end) for gap in whole if gap.start < to_s and gap.end > from_s]
+        """With the times before and after the study."""
+        whole = [(gap.start, gap.end) for gap in self._gaps if not gap.areas]
+        last_s = int(min(to_s, Clock.now_s()))
+        spans = [(int(max(from_s, 0)), self._start), *whole, (self._end, last_s)]
+        return [(start, end) for start, end in spans if max(start, from_s) < min(end, to_s)]
 
     def listed_later(self, from_end: float, to_end: float) -> list[ListedLater]:
         return []
@@ -95,6 +100,9 @@ class Alarms:
 
     async def whole(self) -> Iterator[AlarmEvent]:
         return iter(self._study.findings.alarms)
+
+    async def actions(self) -> list[Action]:
+        return []
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
         named = self._study.findings.settings.modes

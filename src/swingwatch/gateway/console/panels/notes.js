@@ -6,6 +6,7 @@ import { capital, dateTime } from "../words.js";
 
 export const VERDICTS = { real: "real", false: "false", test: "a test" };
 const deeds = new Remote();
+const drafts = new Map(); // the words that were left in the box, by their subject's path
 const redraw = () => arrivals.dispatchEvent(new Event("arrival"));
 let about = {};
 let isSending = false;
@@ -17,7 +18,8 @@ const pathOf = ({ alarm, event }) => (alarm ? `v1/alarms/${encodeURIComponent(al
 // `subject` has an alarm's or an event's id, and a `title` unless it is a listed alarm.
 // The dialog is not modal, since a browser draws a modal one above the cover that says NOT LIVE.
 export function writeAbout(subject) {
-  if (pathOf(subject) !== pathOf(about)) byId("words").value = "";
+  drafts.set(pathOf(about), byId("words").value);
+  byId("words").value = drafts.get(pathOf(subject)) ?? "";
   about = subject;
   byId("advice-dialog").show();
   redraw();
@@ -28,9 +30,10 @@ export function wordsButton(key, label, what, send, isReady = true) {
   const onclick = async (click) => {
     if (click.detail > 1 || isSending || !isReady) return;
     isSending = true;
-    const [box, words] = [byId("words"), byId("words").value];
+    const [box, words, path] = [byId("words"), byId("words").value, pathOf(about)];
     await attempt(what, async () => {
       await send(words.trim());
+      if (drafts.get(path) === words) drafts.delete(path);
       if (box.value === words) box.value = "";
     });
     [isSending, writes] = [false, writes + 1];

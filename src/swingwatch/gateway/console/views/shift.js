@@ -17,10 +17,12 @@ function totals({ alarms, verdicts, false_share: share }) {
   return `${counted(alarms.length, "alarm")}, ${verdicts.none} with no verdict.${judged}`;
 }
 
+const titleOf = ({ level, raised_at: raisedAt }) => `${capital(level)} of ${dateTime(raisedAt)}`;
+
 function alarmRow(alarm) {
   const { id, level, text, raised_at: raisedAt, ended_at: endedAt, verdict, cause, deeds, called, acknowledged_by: by } = alarm;
   const unseen = deeds.some((deed) => deed.what === "acknowledged") ? "Not since it escalated" : "No";
-  const onclick = () => writeAbout({ alarm: id, title: `${capital(level)} of ${dateTime(raisedAt)}`, text, guides: alarm.guides });
+  const onclick = () => writeAbout({ alarm: id, title: titleOf(alarm), text, guides: alarm.guides });
   const handled = [by == null ? unseen : `By ${by}`, called.length > 0 && `called ${called.join(", ")}`].filter(Boolean).join("; ");
   const judged = verdict ? el("span", { class: "words" }, capital(VERDICTS[verdict]), cause && `: ${cause}`) : "";
   return { key: id, cells: [timeCell(raisedAt), endedAt ? clockTime(endedAt) : "still up", level, text, handled, judged, el("button", { onclick }, "Notes")] };
@@ -43,7 +45,8 @@ export function showShiftView({ overview, options, version }) {
   const newest = (list) => list.slice(-MOST_SHOWN).toReversed();
   const headings = ["Raised (UTC)", "Ended", "Level", "Alarm", "Acknowledged", "Verdict", ""];
   patchWhenChanged(byId("shift-alarms"), [value, error], () => shift.shown(({ alarms }) => (alarms.length ? table(headings, newest(alarms).map(alarmRow)) : empty("No alarm was up."))));
-  const subjectOf = ({ alarm, event }) => (event ? el("a", { href: href("events", event) }, `Event ${event}`) : (alarm ?? ""));
+  const titles = new Map(value?.alarms.map((alarm) => [alarm.id, titleOf(alarm)]));
+  const subjectOf = ({ alarm, event }) => (event ? el("a", { href: href("events", event) }, `Event ${event}`) : (titles.get(alarm) ?? alarm ?? ""));
   patchWhenChanged(byId("shift-deeds"), [value, error], () => shift.shown(({ deeds }) => deedTable(newest(deeds), subjectOf) || empty("Nobody did anything.")));
   routes.at("v1/routes", version);
   byId("routes-panel").hidden = !routes.error && !routes.value?.routes.length;

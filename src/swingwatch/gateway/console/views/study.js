@@ -95,7 +95,7 @@ function showLeastDamped({ value, error }, overview) {
       "section",
       { class: "panel baseline" },
       el("div", { class: "title" }, el("h3", {}, `Damping of the ${modeName(name, hz)}`), el("span"), el("a", { href: href("baselines") }, "All modes")),
-      el("p", { class: "legend" }, el("span", {}, `Lowest: ${low === high ? percent(low) : `${interval([low, high])}%`}, at `, el("a", { href: trendLink(atS, overview.study), onclick: () => byId("trend-panel").scrollIntoView() }, dateTime(atS))), el("span", {}, "A bar is a range that could not be certified.")),
+      el("p", { class: "legend" }, el("span", {}, `Lowest: ${low === high ? percent(low) : `${interval([low, high])}%`}, at `, el("a", { href: trendLink(atS, overview.study), onclick: () => byId("trend-panel").scrollIntoView() }, dateTime(Math.max(atS, overview.study.start)))), el("span", {}, "A bar is a range that could not be certified.")),
       el("div", { class: "chart" }),
     );
   patch(byId("study-modes"), modes.shown(() => (least.length ? least.map(panel) : empty("No mode was measured."))));

@@ -17,5 +17,14 @@ It uses only the span's own frames, so that `audit` finds what the area did. The
 
 These options were weighed by reasoning and on the made-up lines of `tests/phasor/test_dead_lines.py`. The real recordings were not at hand.
 
+**A swing is not noise (NI4), and an opened line rings (NI5).** Two rules came later, and were tried only on the made-up signals of `tests/phasor/test_liveness.py`.
+
+| Option | Outcome |
+|---|---|
+| Judge a frequency by the median of its spectrum, as the voltage is | Not tried. A dead line's noise is coloured, and may have little power at a quarter of the rate. |
+| Judge it by the 80th percentile of its steps' spectrum | **Chosen.** It keeps all 20 swings of the test live, and all 8 coloured noises dead. The first form allowed a tenth of the mean power for lost frames, and called 50 mHz at 8 Hz dead with 5% lost. The allowance is now larger, and only for a tone. |
+| Know an opened line by its current | Not tried. A PMU may have no current, and an idle feeder on a live bus has none either. |
+| Know it by a frequency over 0.5 Hz from nominal, with a voltage that falls and never comes back | **Chosen.** A fault, a falling frequency and pole slips stay live in the test. It takes two seconds of ringing, and misses a line that rings within 0.5 Hz of nominal. |
+
 **What stays elsewhere.** Detection still remembers each voltage's level, for a line without a rating that was switched out before the window and has a steady induced voltage. It drops only that voltage.
 A frequency with no voltage beside it is still cleared if it is wild. That test asked for a median power of a third of the mean, which coloured noise misses, and now asks for a tenth.

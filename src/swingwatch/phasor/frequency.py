@@ -206,9 +206,21 @@ def _frequency_from_angle(reported: Floats, angle_rad: Floats, rate: int) -> Flo
         changes = np.diff(reported[row, inner])
         is_live = (changes > 0).any() and (changes < 0).any()
         derived[row, line] = reported[row, line] if is_live else np.nan
+    if rate < RATE_HZ:
+        derived += _lost_in_the_slope(reported, rate)
     stands = ~(agrees & (turning > 0) & (covered >= 0.9))
     derived[stands] = reported[stands]
     return derived
+
+
+def _lost_in_the_slope(reported: Floats, rate: int) -> Floats:
+    """A slope averages over two frames, which shrinks a swing that is fast for their rate. The
+    report shows by how much, in the rows where that outgrows its rounding for a second."""
+    lost: Floats = np.zeros(reported.shape)
+    lost[:, 1:-1] = np.nan_to_num(-np.diff(reported, 2) / 6)
+    seconds = abs(lost[:, : lost.shape[1] // rate * rate]).reshape(len(lost), -1, rate)
+    steps_hz = np.where(in_whole_steps(reported, TWO_DECIMALS_HZ), TWO_DECIMALS_HZ, COARSE_STEP_HZ)
+    return np.asarray(lost * (medians(seconds).max(1, initial=0) > 2 * steps_hz)[:, None])
 
 
 def _retimed(angle_rad: Floats, reported: Floats, rate: int) -> Floats:

@@ -53,13 +53,6 @@ def test_nj28_a_ringing_mode_is_no_harmonic_of_a_tone():
     assert not [alarm.text for alarm in shift.book.active() if alarm.harmonics_hz]
 
 
-@xfail_always(reason="NJ45: an alarm takes its areas from one of its swing's notices")
-def test_nj45_a_swing_that_all_areas_report_is_not_blamed_on_one():
-    shift, sustained = Shift(), notice("sustained", 0.43, 30, [0])
-    shift.windows(20, sustained, notice("poorly_damped", 0.43, 30, [0, 1, 2, 3]))
-    assert not [alarm.text for alarm in shift.book.active() if "Only one area" in alarm.text]
-
-
 @xfail_always(reason="NJ46: areas that only call a swing `oscillating` give a new alarm its size")
 def test_nj46_a_new_alarm_has_a_size_that_some_area_gives_at_its_kind():
     def report(kind, mhz, log_odds):

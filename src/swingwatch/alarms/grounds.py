@@ -179,6 +179,9 @@ def _of_swing(
         if kind in WARNINGS:
             seen = replace(next(warned, seen), frequency_hz=seen.frequency_hz)
         seen = replace(seen, areas=listed[0].sighting.areas)
+        if len(seen.areas) == 1:  # which would blame one PMU, although others give it another kind
+            areas = (area for each in listed for area in each.sighting.areas)
+            seen = replace(seen, areas=[*dict.fromkeys(areas)])
         if is_young and kind in WARNINGS:
             seen = _with_undecided(seen, account.sized)
         fit = min((each.sighting for each in own), key=uncertainty)

@@ -36,6 +36,8 @@ async def test_reads_that_fail_on_all_stores_for_a_while_destroy_nothing(rig, mo
         failing.setattr(Path, "read_bytes", fail)
         assert not any(store.disk.sealed.get("records-1") for store in rig.stores.values())
     await eventually(lambda: all(len(rig.held(home)) == 3 for home in rig.homes()))
+    held = set(rig.held(rig.homes()[0]))  # on a busy machine, the spare store has copies too
+    await eventually(lambda: held.issuperset(rig.held(rig.spare())))
     assert await rig.replayed(0, 5) == rig.frames(0, 3)
     await eventually(lambda: all(disk.sealed.get("records-1") for disk in disks))
 

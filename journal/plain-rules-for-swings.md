@@ -23,6 +23,8 @@ A swing's age counts from its first sighting, which is about 1.5 cycles after it
 
 A tone's start looks like a disturbance too, so a plain wait delays most tones. It also lets the fit's `withheld` alarm come first, which is the wrong kind. The area's own fit wins back two fifths of the delay, since it checks that one free decay explains all its samples. A limit of 3 points let in two more confirmed alarms.
 
+The wait also ends after 16 s. At first it did not, and a tone of 0.087 Hz on the unseen generator then alarmed 42 s later than before, which was a miss. Limits of 16, 20 and 24 s gave the same counts on 80 of the healthy grids. That one failure has now been studied, so that generator is no longer wholly unseen.
+
 We had guessed that it would do to take the odds off such a warning, so that its alarm must count five windows. But the false warnings lasted for seven or eight, so the area must not begin one. The wait is in the area and not in the alarms, so that liars cannot cause it, and the proofs stand. The swing is still listed as `oscillating`.
 
 ## A swing that is large on average
@@ -59,9 +61,9 @@ The shipped weights were fitted before the ambient level had its limit. So `benc
 
 ## Measured
 
-Nothing was tuned on these seeds. The cases of NE1, NE2, NE5 and NE6 have random frequencies, sizes and dampings. The healthy grids have five modes of 6 to 12%, with a fault, two faults, a cascade or a ramp, and three in ten have a nonlinear term. The same model wrote those generators and the rules, but not the scorecard.
+Nothing was tuned on these seeds, though the cases that changed were read. The cases of NE1, NE2, NE5 and NE6 have random frequencies, sizes and dampings. The healthy grids have five modes of 6 to 12%, with a fault, two faults, a cascade or a ramp, and three in ten have a nonlinear term. The same model wrote those generators and the rules, but not the scorecard.
 
-The second column was run whole before the last condition on the mean was added. Its stored sightings were then judged again with that condition, and with [VA2's fifth window](bugs/va2-healthy-ringdown-is-taken-for-fall.md#the-third-attempt). Before those two changes, the healthy grids had three confirmed `withheld` alerts, and the scorecard had six false alarms.
+The second column was run whole before the last condition on the mean and the limit of 16 s were added. Its stored sightings were then judged again with those, and with [VA2's fifth window](bugs/va2-healthy-ringdown-is-taken-for-fall.md#the-third-attempt). Before those changes, the healthy grids had three confirmed `withheld` alerts, and the scorecard had six false alarms.
 
 | | Before | With both rules |
 |---|---|---|
@@ -69,11 +71,11 @@ The second column was run whole before the last condition on the mean was added.
 | Three trips, of 20: the same | 9; 9 | 0; 0 |
 | Loud poor modes with no alarm for a third of their time, of 20 | 9 | 0 |
 | Straying swings with no alarm for 10 s, of 20 | 12 | 0 |
-| 300 healthy grids: emergencies; confirmed alarms; any alarm | 1; 5; 13 | 0; 0; 3 |
+| 300 healthy grids: emergencies; confirmed alarms; any alarm | 1; 5; 13 | 0; 0; 4 |
 | 40 loud healthy modes: any alarm | 0 | 0 |
-| The scorecard, 384 cases of seed 4242: seconds to the right alarm | 12.2 | **13.5** |
+| The scorecard, 384 cases of seed 4242: seconds to the right alarm | 12.2 | **13.3** |
 | Missed; false alarms | 5; 4 | 5; 4 |
-| Swings with several alarms; of the wrong kind | 12; 5 | **14; 7** |
+| Swings with several alarms; of the wrong kind | 12; 5 | **14; 6** |
 | Cleared early; stuck | 2; 1 | **3; 2** |
 | The 90th percentile of the error in size | 9% | **18%** |
 

@@ -75,3 +75,8 @@ None gains more than chance, so the first two were not kept. Thirty healthy runs
 
 **No rule can end it wholly.** A mode's course is a one-to-one function of the load that drives it. So each course that raises a true emergency is also the course of a healthy mode under some load noise.
 A rule can only trade false emergencies for late ones. [VS2](vs2-loud-mode-warns-late.md#how-early-any-rule-can-be) works out the best possible trade.
+
+## With the odds
+
+In 600 runs of five minutes, at 6 or 12 mHz rms and 0.2 to 1.3 Hz, one area never gave a warning that would alarm. That holds with [the rule of the mean size](../plain-rules-for-swings.md), and with two new sets of weights, so those could show no gain. Whole grids of ten areas had no emergency in 64 such runs, and two had a `withheld` alert from the fit.
+The test's first seed now passes. Of 1,107 further seeds, one fails, and the test has that one too.

@@ -22,3 +22,5 @@ The changed reports are mostly in cases where a tone starts and stops, or beats 
 Letting the fit's warning stand for 30 s, as we had guessed would do, ended only 2 of 90 misses on the first 58 grids, and added 3 warnings of modes of 4 to 5%.
 
 **Test.** `tests/estimator/test_faint_modes.py`. On eight further seeds of that case, this release and 0.8.0 both give no warning in the same two.
+
+**A later attempt.** On 100 new runs of that case, at 2 to 2.9%, the mode warns in 71. [Two new sets of weights](../plain-rules-for-swings.md#new-weights) gave 70 and 71. A fit that need be under 5% by only three errors, and not four, gave 73, and by two errors 74. Three errors also raised two more unconfirmed alarms on 60 healthy grids with close modes. None was kept.

@@ -99,6 +99,10 @@ def test_further_disturbances_do_not_prolong_the_wait(warned):
     assert first_warning(warned, [STRUCK] * 12) == 8
 
 
+def test_the_slowest_swing_waits_no_longer_than_one_of_a_quarter_of_a_hertz(warned):
+    assert warned(9, [[(0.08, 30)]] * 30, [STRUCK] * 30)[0][0] == 8
+
+
 def test_a_growing_swing_does_not_wait(warned):
     assert first_warning(warned, [STRUCK] * 12, kind=GROWING) == 0
 

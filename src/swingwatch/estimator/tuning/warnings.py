@@ -29,6 +29,7 @@ GOING_SHARE = 2 / 3  # it must have had the first for this share of the last 30 
 # A disturbance can explain a level swing under this frequency, for so many cycles after it, and
 # only in the swing's first few. Close modes pass a swing on, and further trips renew it.
 RUNG_BELOW_HZ, RUNG_CYCLES, YOUNG_CYCLES = 0.7, 5, 4
+YOUNG_S = 16  # at most, as those cycles of the slowest swings would delay an emergency by a minute
 LEVEL_PCT = 2.0  # but not if the area's fit has its whole 95% interval this near to no damping
 # An island's frequency strays from the grid's changes this many times as far as other areas' do.
 ISLAND_OVER_USUAL = 2.0

@@ -169,7 +169,7 @@ class Classifier:
 
     def _may_be_rung(self, end: int, swing: _Followed) -> bool:
         """The swing's own age bounds the wait, however many disturbances follow."""
-        is_young = (end - swing.seen_from) * swing.hz < tuning.YOUNG_CYCLES
+        is_young = end - swing.seen_from < min(tuning.YOUNG_CYCLES / swing.hz, tuning.YOUNG_S)
         is_rung = 0 <= (end - self._disturbed_at) * swing.hz < tuning.RUNG_CYCLES
         return is_young and is_rung and SLOWEST_HZ <= swing.hz < tuning.RUNG_BELOW_HZ
 

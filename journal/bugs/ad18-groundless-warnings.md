@@ -47,3 +47,5 @@ Rules were replayed on 96 runs of 20 minutes, with wander of 5 to 15 mHz rms at 
 
 On 96 new runs, the first rule gave 4 runs and 47 windows with a false warning, and the last 2 runs and 20 windows. That is one in 16 hours of such wander, though the counts are too small to fix the gain.
 The price is that a faint slow swing stays `oscillating` for up to four more cycles, which is 80 s at 0.05 Hz. The band now ends at 0.09 Hz, since wander at 0.067 Hz was read as 0.077.
+
+**With the odds,** it no longer shows. The test's own seed passes, and 279 further runs of 20 minutes gave no warning, shortly before [the plain rules](../plain-rules-for-swings.md) were added. So it has left the list of misses, though wander can still take a growing swing's course by chance.

@@ -6,6 +6,6 @@
 
 **Cause.** `nft` looks names up as it loads, and one error rejects the whole file.
 
-**Fix.** `init` looks the names up and writes addresses. If it cannot, it warns and writes an empty table, since rules that lack a host would stop the cluster.
+**Fix.** `init` looks the names up and writes addresses. If it cannot, it warns and writes an empty table, since rules that lack a host would stop the cluster. It [replaces no earlier file](qd1-failed-look-up-opens-the-firewall.md) with that.
 
 **Test.** `test_every_address_of_a_name_is_admitted_with_no_dns` in `tests/cluster/test_firewall.py`.

@@ -112,3 +112,18 @@ def test_a_name_with_no_known_address_shuts_nobody_out(init, root, names, addres
     init(NAMED)
     assert "does not know the addresses of m2.example." in capsys.readouterr().out
     assert "chain" not in (root / "firewalls/north.nft").read_text()
+
+
+@pytest.mark.parametrize("addresses", [[], ["127.0.1.1"]], ids=["unknown", "the machine's own"])
+def test_a_failed_look_up_replaces_no_rules(init, root, names, addresses, capsys):  # noqa: F811
+    init(NAMED)
+    before = (path := root / "firewalls/north.nft").read_text()
+    assert "reject" in before and "First load" in capsys.readouterr().out
+    names["m2.example"] = addresses
+    init(NAMED)
+    said = capsys.readouterr().out
+    assert path.read_text() == before
+    assert "does not know the addresses of m2.example." in said and "First load" not in said
+    names["m2.example"] = ["192.0.2.22"]
+    init(NAMED)
+    assert "saddr 192.0.2.22 accept" in path.read_text()

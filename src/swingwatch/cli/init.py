@@ -71,8 +71,9 @@ def run(options: argparse.Namespace) -> None:
     addresses = admitted(config, description.operator_hosts)
     if unknown := ", ".join(host for host, found in addresses.items() if not found):
         print(
-            f"Warning: the rules in {root / FIREWALLS} admit everyone, as this machine does not "
-            f"know the addresses of {unknown}. Run `init` again where it can look them up."
+            f"Warning: this machine does not know the addresses of {unknown}. So the earlier files "
+            f"in {root / FIREWALLS} stay as they were, and new ones admit everyone. If you use "
+            "them, run `init` again where it can look the names up, before you copy any bundle."
         )
     if changed := write_firewalls(root, config, addresses):
         print(f"First load the rules in {root / FIREWALLS} on {', '.join(changed)}, with `nft -f`.")

@@ -88,7 +88,7 @@ def _family(address: str) -> str:
 
 
 def write_firewalls(root: Path, config: ClusterConfig, addresses: Addresses) -> list[str]:
-    """Returns the machines whose rules are new or have changed."""
+    """Returns the machines whose rules are new or have changed. A failed look-up changes none."""
     (folder := root / FOLDER).mkdir(exist_ok=True)
     members = {folder / f"{node.machine}.nft": node for node in config.with_role("ledger")}
     for path in set(folder.glob("*.nft")) - members.keys():
@@ -96,7 +96,7 @@ def write_firewalls(root: Path, config: ClusterConfig, addresses: Addresses) -> 
     changed = []
     for path, member in members.items():
         rules = rules_of(member, config, addresses).encode()
-        if not path.exists() or path.read_bytes() != rules:
+        if not path.exists() or (all(addresses.values()) and path.read_bytes() != rules):
             write_durably(path, rules)
             changed.append(member.machine)
     return changed

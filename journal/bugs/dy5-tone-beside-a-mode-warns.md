@@ -2,6 +2,8 @@
 
 **Open again,** since [the learned ambient series](../ambient-learned.md) replaced the fix below. The network cannot tell a wandering tone from a fall in its first two minutes, and it is not sure enough of a faint one to give notice. The test is `test_dy5_*` in `tests/known/test_ambient.py`.
 
+On made-up grids, a wandering tone that began 0.01 Hz from a mode warned on 2 of 30. A faint, steady one had no notice from a pair of areas after two minutes on 66 of 200.
+
 **Found by** a model, on the reporting seeds of `bench days ordinary`, and with `bench mains`.
 
 **How it shows.** In 32 simulated hours, tones 0.02 and 0.03 Hz from a mode gave two warnings, after 56 and 166 s. In 22 hours of Wuhan's mains, `065_ref.wav` raises one alert at 0.79 Hz, where release 0.6.0 raised none. A fall now alarms at any size, which ended [LT21](lt21-warning-of-a-faint-fall.md).

@@ -2,6 +2,8 @@
 
 **Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je4_*` in `tests/known/test_ambient.py`.
 
+A figure over 5% is now [withheld once the mode may have sunk](../ambient-recovery.md). The time to a warning, and the falsely safe time, are as they were.
+
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** After a fall to 1.5%, 4 of 7 grids still certified about 10% a minute later. A mode of 0.17 Hz had no alarm in 240 s.

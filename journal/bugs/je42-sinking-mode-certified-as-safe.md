@@ -2,6 +2,8 @@
 
 **Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je42_*` in `tests/known/test_ambient.py`.
 
+One definite cause is gone: the check for a sinking mode went by the votes' median, and the rounds could then lift the figure over 5%. [Earlier dates and a new network](../ambient-recovery.md#dating-a-figure-by-its-evidence) were measured, and lost.
+
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** In a slide from 10% to 1.5% over ten minutes, 4 of 8 grids had figures that were too safe by over three errors. One was 10.1% for a true 3.9%.

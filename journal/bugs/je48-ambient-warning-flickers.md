@@ -1,6 +1,6 @@
 # JE48: the ambient warning comes and goes
 
-**Its outside case shows again in 0.9.0,** on [2 of 5 grids](../check-of-0.9.0.md#the-old-bugs-cases). It is listed with JE42, and has no failing test of its own yet.
+**Fixed again.** In 0.9.0, it showed on [2 of 5 grids](../check-of-0.9.0.md#the-old-bugs-cases), since a fallen mode lost its mark when it was certified again. A figure under 5% now keeps `fell_from_pct`, and a fall is remembered until the mode reads [wholly over 5%](../ambient-recovery.md). The rest of this page describes the first fix.
 
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Half of the records are now enough, and a warning after healthy records is a fall. [The decision](../ambient-recovery.md) has the figures.
 
-**What is left.** The records themselves may never warn. In 6 of 38 falls of a random mode to 2%, none did within 400 s. The three that were read were faint modes among five or six, with ranges such as 2 to 14%. A steady mode of 2.2% at 0.17 Hz had no alarm in 760 s on 3 of 5 grids.
+**What is left.** The records themselves may never warn. In 6 of 38 falls of a random mode to 2%, no alarm rose within 400 s. The three that were read were faint modes among five or six, with ranges such as 2 to 14%. A steady mode of 2.2% at 0.17 Hz had no alarm in 760 s on 3 of 5 grids.
 
 **Tests.** `test_nh1_*` in `tests/alarms/test_ambient_alarms.py`, and for what is left, in `tests/known/test_ambient.py`.

@@ -20,6 +20,11 @@ pytestmark = pytest.mark.slow
 AREAS = 3
 
 
+def is_started(device):
+    """It has no CFG-3, and ignores the request that an area repeats over UDP."""
+    return [own for own in device.commands if own != Command.SEND_CFG3][-1:] == [Command.START]
+
+
 class Grid:
     """Calm PMUs for `up --streams`, each area with two."""
 
@@ -36,7 +41,7 @@ class Grid:
             if (due := int((time.time() + self.ahead_s) * 30) + 1) <= sent:
                 continue
             sent = max(sent, due - 30) if self.route == "udp" else sent  # it keeps no backlog
-            for each in (each for each in self.devices if each.commands[-1:] == [Command.START]):
+            for each in filter(is_started, self.devices):
                 hz = rng.normal(60, 2e-4, (len(each.config.stations), due - sent))
                 each.send(frames(each.config, sent / 30, due / 30, 0, frequency_hz=hz))
             sent = due

@@ -246,5 +246,5 @@ def test_qa3_a_faulty_partner_does_not_change_an_areas_own_amplitude():
 
 @xfail_mostly(reason="NE4: a slow mode with almost no damping can pass for a tone for minutes")
 def test_ne4_a_slow_mode_that_falls_to_almost_no_damping_warns_within_seven_minutes():
-    grid = traces(3, np.where(TIMES_S < 360, 8, 0.3), middle_hz=0.14)
+    grid = traces(15, np.where(TIMES_S < 360, 8, 0.3), middle_hz=0.14)
     assert any(entry.warns for each in records(grid, 400, 790) for entry in entries(each))

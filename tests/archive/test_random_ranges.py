@@ -180,7 +180,7 @@ def times_ms(run):
     return {round(1000 * time_s) for time_s in run.times_s}
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(8))
 async def test_what_is_shown_is_stored_and_what_is_stored_is_shown(rig, monkeypatch, seed):
     await Run(rig, monkeypatch, seed).play()
 

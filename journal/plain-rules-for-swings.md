@@ -81,3 +81,12 @@ The second column was run whole before the last condition on the mean and the li
 
 The figures in bold got worse. The alarm that is newly stuck is that of a tone which stopped beside a healthy mode of 40 mHz.
 The loud poor modes now get 42 alarms on 20 grids, where they got 28, and the straying swings 54, where they got 52.
+
+| Other trials | Result |
+|---|---|
+| `bench unseen swings --seed 1` | 11.5 s, none missed, 1 with several alarms and 5 false alarms. The earlier record, which was not run again, has 10.1 s, none, 3 and 5. |
+| The same with seed 4242, before the limit of 16 s | 11.9 s and one miss, against 9.7 s and none. Each has one false alarm. |
+| The ISO New England event | Its emergency comes at 74 s, as before, which is 10 s before its peak. |
+| `bench adversary` at 40 areas | No violation in 1,440 windows (`--seed 9400 --stories 6 --trials 8`), or in 1,080 with `--edges --seed 9500 --stories 3` |
+
+The traps, `bench mains` and a live cluster were not run.

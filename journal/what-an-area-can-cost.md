@@ -76,7 +76,7 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 | `RawRun` | `configuration` | `layout_of` | A map of 4 MiB and 32,767 rows, within the batch's 30 s |
 | `RawRun` | `stream`, `arrival_s`, `frames`, `times_s`, `quarantined`, `doubts`, `stretch`, `by_standby` | `Sorter`, `SampleBuffer`, and the writers of files | The job's time limit. Times must be finite. |
 | `Ruling` | `stretch`, `seconds`, `configuration`, `doubts`, `is_final`, `arrival_s` | `ruled`, `layout_of` | As for a run |
-| `Echo` | `source`, `stream`, `first_s`, `last_s`, `arrival_s` | `Sources` | 64 MiB of sources and 16 MiB of frames for one batch. Only the layouts of the echoed frames are read. |
+| `Echo` | `source`, `stream`, `first_s`, `last_s`, `arrival_s` | `Sources` | 64 MiB of sources and 16 MiB of frames for one batch. A writer keeps to both. Only the layouts of the echoed frames are read. |
 | `Mark` | `window_end`, `version`, `arrival_cutoff_s`, `estimator`, `fit_age_s`, `was_quiet`, `fit_ahead_s`, `traces` | `audit` | One mark for each window, with two traces at most |
 | `Traces` | `newest`, `pieces`, `sums`, `tails_until_s` | `audit` | 70 minutes of pieces |
 
@@ -134,5 +134,6 @@ These are from the code. None has been shown on a cluster.
 - A liar can have 160,000 ranges with one day of retention, and 1.7 million with twenty. A successor's question passes over them all in one step. A store that starts reads them all once, and every other store copies them again, 5,000 at a time.
 - If its `pmus` are not given, a liar counts as the largest area. It can then delay an event's report by 4 s for each second that the report shows.
 - A command that reads all areas can lose two minutes or more to each liar for each minute of samples.
+- A half checks its echoes against a reader's limits for one batch, but not against those for a minute. So a lying half of a large area may still make a minute of the other's too costly to read.
 - Handshakes are shared by address, so areas on one machine share a turn.
 - An alarm such as "A stream is lost" is shared by all areas, so a liar can delay an honest area's by two minutes.

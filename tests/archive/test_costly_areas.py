@@ -15,7 +15,7 @@ from support.costly import sealed, slow_batch, slow_ruling
 
 from swingwatch.archive import batch as batches
 from swingwatch.archive import comparer, messages, reader
-from swingwatch.archive.batch import Contents, DamagedBatch, Echo, make_batch, unpack
+from swingwatch.archive.batch import Contents, DamagedBatch, Echo, Mark, make_batch, unpack
 from swingwatch.archive.echoes import shortened
 from swingwatch.archive.errors import TooCostly
 from swingwatch.archive.packing import packed
@@ -23,6 +23,7 @@ from swingwatch.archive.readers import Readers, acknowledged_by
 from swingwatch.archive.spans import ALL_TIME, by_lane, merged, without
 from swingwatch.archive.store import promises, referee, untold
 from swingwatch.archive.store.promises import Promises
+from swingwatch.cluster.certificates import certify_all, revoke
 from swingwatch.config.halves import name_of
 from swingwatch.gateway import waveforms
 from swingwatch.gateway.waveforms import WaveformReader
@@ -123,6 +124,31 @@ async def test_frames_that_the_other_half_has_cut_in_the_wrong_places_are_not_ec
         for half, runs in ((STANDBY, [run]), (FIRST, [one, rest]))
     )
     (blob,) = [each async for each in shortened([own], [other])]
+    assert not unpack(batches.verify(blob)).echoes
+
+
+def beside_many_frames(run):
+    return [Contents([run, replace(run, frames=bytes(540_000), times_s=[0.0] * 540_000)], [])]
+
+
+def before_many_marks(run):
+    return [Contents([run.only([n])], [Mark(0, 0, 0.0)] * 530_000 * (n == 29)) for n in range(30)]
+
+
+def with_a_padded_layout(run):
+    return [Contents([replace(run, configuration=run.configuration + bytes(10_000))], [])]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lie", [beside_many_frames, before_many_marks, with_a_padded_layout])
+async def test_qe1_frames_are_not_echoed_from_sources_that_cost_a_reader_too_much(lie):
+    config = pmu.configuration()
+    run = pmu.run_of(config, pmu.frames(config, 0, 1, 100))
+    own, *others = (
+        make_batch(half, 99_000, 102_000, [], contents)
+        for half, contents in [(STANDBY, Contents([run], [])), *((FIRST, c) for c in lie(run))]
+    )
+    (blob,) = [each async for each in shortened([own], others)]
     assert not unpack(batches.verify(blob)).echoes
 
 
@@ -266,3 +292,17 @@ async def test_many_ranges_are_verified_by_a_worker_which_finds_damage(tmp_path,
     with pytest.raises(OSError, match="checksum"):
         await kept.verify_aside()
     assert kept.set_aside
+
+
+@pytest.mark.slow
+async def test_qe2_a_worker_takes_up_its_gateways_new_key(rig):
+    await rig.store(0, 5)
+    ask = partial(acknowledged_by, 0)
+    with closing(Readers(rig.context("gateway-0"))) as readers:
+        before = await readers.read(0, ask, 30)
+        await rig.stop()
+        rig.config.revoked = sorted(revoke(rig.root, rig.config, ["gateway-0"]))
+        certify_all(rig.root, rig.config, lasting=True)
+        rig.start()
+        await rig.settled()
+        assert (await readers.read(0, ask, 30)).ranges == before.ranges

@@ -43,6 +43,7 @@ class Sources:
         self.sifted_bytes = 0  # what the work of adding counts as, apart from unpacking
         self.echoed_bytes = 0  # what `runs_of` has given, and its work counted likewise
         self._runs: defaultdict[str, dict[BatchName, list[RawRun]]] = defaultdict(dict)
+        self._sizes: dict[BatchName, int] = {}  # in memory and as stored, which readers both limit
 
     @property
     def is_full(self) -> bool:
@@ -55,6 +56,7 @@ class Sources:
             self.read_bytes += MAX_CONTENT_BYTES
             return
         self.add_unpacked(batch.name, contents)
+        self._sizes[batch.name] = max(memory_bytes(contents), len(batch.blob))
 
     def add_unpacked(self, name: BatchName, contents: Contents) -> None:
         self.read_bytes += memory_bytes(contents)
@@ -73,11 +75,15 @@ class Sources:
         return parts
 
     def shorten(self, batch: Batch) -> Batch:
-        """The same batch, with echoes wherever they give its very frames."""
+        """The same batch, with echoes wherever they give its very frames. It stays whole if the
+        other half has made them cost more than a reader will spend."""
         if not self._runs:
             return batch
-        contents, name = contents_of(batch), batch.name
+        contents, name, self.echoed_bytes = contents_of(batch), batch.name, 0
         rests = [self._rest(run, contents.echoes) for run in contents.runs]
+        source_bytes = sum(self._sizes[each] for each in {e.source for e in contents.echoes})
+        if source_bytes >= SOURCE_BYTES or self.echoed_bytes > MAX_CONTENT_BYTES:
+            return batch
         contents.runs = [run for run in rests if run.times_s]
         span = name.start_ms, name.end_ms
         return make_batch(name.half, *span, batch.claims, contents, len(batch.blob))
@@ -160,7 +166,9 @@ def _are_same(run: RawRun, parts: list[RawRun]) -> bool:
 
 @lru_cache(maxsize=1024)
 def _read_alike(configuration: bytes, other: bytes) -> bool:
-    """Each answer of a device has another timestamp."""
+    """Each answer of a device has another timestamp. Padding could make `other` slow to read."""
+    if len(other) > 2 * len(configuration):
+        return False
     return layout_of(configuration).configuration == layout_of(other).configuration
 
 

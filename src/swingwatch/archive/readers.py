@@ -9,6 +9,7 @@ from typing import TypeVar
 from swingwatch.archive.client import Acknowledged, Archive
 from swingwatch.archive.errors import ArchiveUnavailable, TooCostly, Unreadable, own_part
 from swingwatch.config import NodeContext
+from swingwatch.net.tls import reload_certificates
 from swingwatch.system.workers import Overrun, Workers
 
 AT_ONCE = 3  # reads, each of another area
@@ -110,6 +111,7 @@ class KeptArchive:
 
     async def of(self, context: NodeContext) -> Archive:
         if (settings := (context.bundle, context.name, context.config)) != self._settings:
+            reload_certificates()  # the node's key may have been replaced
             await self._closing.aclose()
             self._archive = await self._closing.enter_async_context(Archive(context))
             self._settings = settings

@@ -2,9 +2,11 @@
 
 import pytest
 from support.alarms import Shift
-from support.records import notice
+from support.records import notice, record
 
+from swingwatch.alarms.judge import alarm_events
 from swingwatch.alarms.rules import LAPSE_WINDOWS
+from swingwatch.config import GatewaySettings
 
 TONE = notice("sustained", 0.43, 30)
 
@@ -13,18 +15,17 @@ def ends_of(said):
     return [each for each in said if each.startswith(("cleared", "lapsed"))]
 
 
-def test_nu5_a_swing_after_a_long_gap_has_an_alarm_of_its_own():
-    shift = Shift()
-    assert shift.windows(20, TONE) == ["raised sustained emergency"]
-    shift.end += 9 * 86400
-    assert shift.windows(20, TONE) == ["lapsed sustained emergency", "raised sustained emergency"]
-
-
-def test_nu5_an_alarm_outlasts_a_short_outage_but_not_a_long_one():
-    shift = Shift()
-    shift.windows(20, TONE)
-    assert not ends_of(shift.windows(LAPSE_WINDOWS - 1, reason="too_few_areas"))
-    assert ends_of(shift.windows(2, reason="too_few_areas")) == ["lapsed sustained emergency"]
+@pytest.mark.parametrize(
+    ("gap_s", "changes"),
+    [
+        (9 * 86400, [("raised", 10_008), ("lapsed", 11_840), ("raised", 787_648)]),
+        (600, [("raised", 10_008)]),
+    ],
+)
+def test_nu5_an_alarm_lapses_within_a_long_gap_between_recordings(gap_s, changes):
+    ends = [start + after_s for start in (10_000, 10_040 + gap_s) for after_s in range(0, 42, 2)]
+    log = alarm_events((record(end, TONE) for end in ends), GatewaySettings(), {})
+    assert [(each.event, each.at) for each in log] == changes
 
 
 def test_nu14_how_a_blind_spell_ends_does_not_depend_on_the_windows_before_it():

@@ -14,7 +14,6 @@ from swingwatch.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
     MARGIN_FACTOR,
-    MONITOR_KINDS,
     RECORDS_TO_CLEAR,
     UNCONFIRMED_HOLD_S,
     Level,
@@ -127,18 +126,6 @@ class Absence:
     def _sizes(self, look: Look, area: int) -> list[Size]:
         claims = (own for own, _ in look.claims.by_area.get(area, ()))
         return [Size.of(own) for own in claims if same_place(own.frequency_hz, self.hz)]
-
-
-def outdated(alarms: Iterable[Alarm], evidence: Evidence) -> list[Alarm]:
-    """The swings' alarms, once no record has shown anything for as long as they take to lapse. The
-    newest record does not count, as a swing that it shows after such a gap is another one."""
-    now, since = evidence.now, evidence.now - LAPSE_WINDOWS * STEP_S
-    looks = takewhile(lambda look: look.window.end > since, evidence.newest_first())
-    if evidence.first_end > since or any(
-        look.window.end < now and (look.findings or not look.is_gap) for look in looks
-    ):
-        return []
-    return [a for a in alarms if a.kind not in MONITOR_KINDS and a.raised_at <= since]
 
 
 def newest_windows(hz: float | None, evidence: Evidence) -> list[Look]:

@@ -8,12 +8,12 @@ from itertools import chain
 from msgspec.structs import replace
 
 from swingwatch.alarms import confirmed, disputed, monitor, unconfirmed
-from swingwatch.alarms.absence import outdated
-from swingwatch.alarms.alarm import AlarmEvent, Statement, raised
+from swingwatch.alarms.alarm import AlarmEvent, Statement, ended, raised
 from swingwatch.alarms.book import Book
-from swingwatch.alarms.calls import Call, change_for, ending
+from swingwatch.alarms.calls import Call, change_for
 from swingwatch.alarms.evidence import UNJUDGED, Evidence
-from swingwatch.alarms.rules import HOLD_S, RULES, Level
+from swingwatch.alarms.rules import HOLD_S, LAPSE_WINDOWS, MONITOR_KINDS, RULES, Level
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.words import Names
@@ -32,8 +32,6 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
             book.apply(event := _with_age(event, age_s))
             yield event
 
-    if evidence.last_added:
-        yield from made([ending(each, "lapsed") for each in outdated(book.active(), evidence)])
     for _ in range(MOST_ROUNDS if evidence.last_added else 0):
         sure = [*_present_calls(evidence, book), *confirmed.earlier_calls(evidence, book)]
         if event := next(made([*sure, *disputed.calls(evidence, book)]), None):
@@ -121,10 +119,24 @@ class UnattendedAlarms:
         self.final_events: list[Event] = []
 
     def add(self, record: Record) -> Iterator[AlarmEvent]:
+        for lapse in self._lapses_before(record):
+            self.book.apply(lapse)
+            yield lapse
         self.final_events += self.judge.see(record)
         while event := self.judge.next_event(self.book):
             self.book.apply(event)
             yield event
+
+    def _lapses_before(self, record: Record) -> list[AlarmEvent]:
+        """A cluster's alarm waits for an operator however long it is blind. But recordings can lie
+        days apart, and a swing of one must not stand for those of the next."""
+        evidence, end = self.judge.evidence, record.window.end
+        if end - evidence.now <= WINDOW_S or record.reason == "missed_deadline":
+            return []
+        seen = next((look.window.end for look in evidence.seeing()), evidence.now)
+        at = max(seen + LAPSE_WINDOWS * STEP_S, evidence.now)
+        swings = (alarm for alarm in self.book.active() if alarm.kind not in MONITOR_KINDS)
+        return [ended("lapsed", alarm, at) for alarm in swings if at < end]
 
 
 def alarm_events(

@@ -15,8 +15,6 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from swingwatch.alarms.rules import LAPSE_WINDOWS
-from swingwatch.arrays import STEP_S
 from swingwatch.config import Line, default_hostile_budget
 from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.gateway.associations.terminals import PeriodMeans, mean_mw
@@ -39,8 +37,7 @@ PART_S = 3600
 LEAD_S = 600  # The estimator starts this long before a part. The records of that lead are not kept.
 # A part reads the samples of this long before its start.
 REACH_S = LEAD_S + AMBIENT_SPAN_S + BEHIND_S
-# This much of a gap gets records that refuse, as it would in a cluster. Alarms have lapsed by then.
-BLIND_FOR_S = LAPSE_WINDOWS * STEP_S + 60
+BLIND_FOR_S = 900  # This much of a gap gets records that refuse, as it would in a cluster.
 # An area or a sensor is missed for this long after its last sample. Then it has left the study.
 MISSED_FOR_S = 3600
 

@@ -122,6 +122,9 @@ class UnattendedAlarms:
         for lapse in self._lapses_before(record):
             self.book.apply(lapse)
             yield lapse
+        yield from self.add_live(record)
+
+    def add_live(self, record: Record) -> Iterator[AlarmEvent]:
         self.final_events += self.judge.see(record)
         while event := self.judge.next_event(self.book):
             self.book.apply(event)

@@ -100,7 +100,7 @@ class Unrecorded:
             judge = judged.judge = Judge(judge.evidence.settings, judge.evidence.names)
             judged.book, self.alarms = replace(judged.book, alarms={}), {}
         try:
-            for event in judged.add(window):
+            for event in judged.add_live(window):
                 self._tell(event)
             statements = judge.statements(judged.book)
             self.seen_at = {key: said.seen_at or 0 for key, said in statements.items()}

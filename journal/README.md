@@ -75,6 +75,7 @@ What is still missed, and how that is measured:
 
 ## The ambient series
 
+- [When an ambient alarm rises and clears](ambient-recovery.md)
 - [Votes from three areas, and two fitted networks](ambient-learned.md). This is today's estimator.
 - [A fall shows sooner: tails, and three times the training](ambient-tails.md)
 - [A cheaper ambient series, band powers, and one clean fitting](ambient-band-powers.md)
@@ -244,6 +245,7 @@ The leader and the stores:
 - [A fleet that is weeks old](endurance.md)
 - [Two hours with rolling restarts](soak.md)
 - [Making the tests' verdict one that can be trusted](trusting-the-tests.md)
+- [A second reading of the replaced tests](check-of-replaced-tests.md)
 - [Leads that are still to be tried](leads.md)
 
 ## The source and the manual

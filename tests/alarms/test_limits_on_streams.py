@@ -112,3 +112,13 @@ def test_whole_names_that_differ_only_past_the_cut_are_two_terminals():
     assert index.rows("ash/line to cedar falls 2") == [1]
     assert index.rows("ASH/LINE TO CEDAR FALLS 3") == []
     assert index.rows("ASH/LINE TO CEDAR FA") == [0, 1]
+
+
+def test_qg2_a_name_that_only_begins_as_another_does_is_another_terminal():
+    names = "ASH CREEK/LINE 1", "ASH CREEK/LINE 12"  # the first has just 16 bytes in all
+    for sent, named in names, names[::-1]:
+        assert TerminalIndex([sent]).rows(named) == []
+
+
+def test_a_current_that_is_named_after_its_station_is_cut_as_one_name():
+    assert TerminalIndex(["ASH LINE TO CEDA"]).rows("ASH LINE TO CEDAR FALLS") == [0]

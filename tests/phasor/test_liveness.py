@@ -63,3 +63,12 @@ def test_ni5_an_opened_line_is_dead_while_it_rings(opens_s, off_hz, decay_s):
 )
 def test_a_grid_in_trouble_is_live(volts):
     assert not len(dead_seconds(*phasor_of(290 * volts)))
+
+
+@pytest.mark.parametrize("parts_s", [3, 10.3, 22])
+@pytest.mark.parametrize("off_hz", [-1.5, 2])
+@pytest.mark.parametrize("sag, settles_s", [(0.13, 2), (0.2, 0.1), (0.3, 1)])
+def test_qg1_an_island_whose_voltage_sags_and_settles_is_live(parts_s, off_hz, sag, settles_s):
+    since_s, rng = np.maximum(TIMES - parts_s, 0), np.random.default_rng(3)
+    kv = 290 * (1 + sag * np.expm1(-since_s / settles_s)) * rng.normal(1, 1e-4, 840)
+    assert not len(dead_seconds(kv, -off_hz * np.expm1(-since_s / 1.5)))

@@ -31,6 +31,7 @@ TONE_BINS = 7  # a swing has most of its power in so many
 # An open line rings with its reactors so far from nominal, or jumps there as no grid can.
 RINGING_HZ, JUMP_HZ = 0.5, 0.7
 FADED, FADING, RECOVERS = 0.5, 0.9, 0.1  # of its voltage's level
+STILL_FALLING = 0.95  # of the second before. An island's voltage sags too, but then settles
 DEAD_STATIONS = (
     "stations are unwatched while their voltage is dead or noise (if a low one is live, give its"
     " rated_kv in a map)"
@@ -173,6 +174,7 @@ def _is_ringing(kv: Floats, hz: NDArray[Any], rate: int) -> Flags:
                 continue
             has_jumped = abs(own_hz[first + 1] - own_hz[before]) > JUMP_HZ and is_apart[first]
             is_fading = own[-1] < FADING * level and own[-1] < own[0]
+            is_fading &= is_faded[end - 1] or own[-1] < STILL_FALLING * own[-2]
             has_faded = is_apart[first] and is_faded[end - 1] and own[-1] < FADING * own[0]
             found[before : end + 1] |= has_faded or (has_jumped and is_fading)
     return found.repeat(rate)

@@ -16,9 +16,11 @@ def cut(name: str) -> str:
 
 
 def _cut_forms(name: str) -> set[str]:
-    """Any of its slashes may be the one that parts the station from the current."""
+    """Any of its slashes may be the one that parts the station from the current. A name with no
+    early slash may also be a current's alone. Cutting others whole would make LINE 1 of LINE 12."""
     slashes = (at for at, mark in enumerate(name) if mark == "/")
-    return {folded(cut(name)), *(folded(f"{cut(name[:n])}/{cut(name[n + 1 :])}") for n in slashes)}
+    forms = {folded(f"{cut(name[:n])}/{cut(name[n + 1 :])}") for n in slashes}
+    return forms if "/" in cut(name) else {*forms, folded(cut(name))}
 
 
 class TerminalIndex:

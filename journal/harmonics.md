@@ -21,12 +21,15 @@ These rows replay the 60 grids, and about 600 linear cases with 3,638 right answ
 | The same, with 0.7 | 4 | 13 | 17 | 2 |
 | A factor under 0.7, and a cosine of 0.8 | 3 | 10 | 32 | 6 |
 
-The limits are 0.6 and 0.85. The phase works because a short circuit starts every mode's speed at its peak, while a harmonic's speed is a quarter of a turn from that. It does not help after a trip, or for a third harmonic.
+The cosine's limit is 0.85. The phase works because a short circuit starts every mode's speed at its peak, while a harmonic's speed is a quarter of a turn from that. It does not help after a trip, or for a third harmonic.
 
-## A wrong guess
+## Three wrong guesses
 
-The first limits allowed only for the harmonic's own error. Two of 40 runs of the original case then kept one false figure each. A very wide swing speeds up as it shrinks, so its own damping is read roughly, and too low.
-The limits now allow for the parents' errors too, and reach 2 points above their damping, but only half a point below. A true mode that is clearly less damped than its supposed parents is therefore still told.
+1. The first limits allowed only for the harmonic's own error. Two of 40 runs of the original case then kept one false figure each. A very wide swing speeds up as it shrinks, so its own damping is read roughly, and too low. The limits now allow for the parents' errors too, and reach 2 points above their damping.
+2. The phase is no test where a true mode lies near the harmonic, since that turns it and magnifies it. One of 260 grids published 1.7% for 15 windows, where its mode had 6.6%. So a match within 0.004 Hz and 0.4 point now counts at any phase, up to a factor of 1.
+3. With the parents' errors, a factor of 0.6 hid 28 answerable true modes on 420 core grids. Nine harmonics in ten have a factor under 0.3, and nearly all those modes were over it. So a larger reading must now match more closely, which leaves about 6 of the 28.
+
+On 80 new grids, 1 of 1,915 figures lies at no mode, where release 0.9.0 has 223 of 2,102. That is with [the new weights](fourth-fitting.md). The original case passes on its 20 seeds, and on 20 with other frequencies, dampings, ties and sizes.
 
 ## What liars can do
 

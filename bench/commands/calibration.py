@@ -27,6 +27,7 @@ CASES = {
     "outside": 90,
 }
 CASES |= {"bursts": 40, "swells": 30, "stages": 60, "machines": 180, "forcings": 40}
+CASES |= {"severe": 80, "firsts": 100}
 SOON_S = 4
 SHARES = {
     "Answered": ("answered", "answerable"),

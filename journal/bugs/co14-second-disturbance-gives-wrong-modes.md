@@ -51,3 +51,7 @@ Some of the rest cannot be told. A plant that pushes in step with the mode from 
 ## A third pass
 
 Many wrong readings follow a window that failed the check on the same seconds, or lie above earlier readings. [Both are now withheld](../shared-errors.md#a-doubt-that-was-forgotten). On 290 new recordings, the wrong readings fell from 55 of 7,470 to 39 of 6,418. **The bug is open.** The tests are `test_co14_*` in `tests/estimator/test_falls.py`.
+
+## After release 0.9.0
+
+With [the fourth fitting](../fourth-fitting.md#stale-figures-bursts-and-lost-answers), `burst` 357 passes, but the rate is unchanged. Withholding a mode for 16 s after a failed check would remove a third of the wrong figures, for 11 points of the answers on `wide`. **The bug is open.**

@@ -59,3 +59,8 @@ The quick accuracy suite gives the same report with the rule as without it.
 That reading is now withheld, by [rules that were not made for it](../shared-errors.md#a-doubt-that-was-forgotten). On 30 such sources, none of 25 readings lay where there is no mode, but one gave 6.0 ± 0.5% for 4% at 0.51 Hz. The open test now has that case.
 
 **Tried.** Dropping votes within 0.05 Hz of half the proven rate removes it. But a smooth live sensor in steps of 1 mHz proves no higher a rate, and four such grids lost 32 of their 54 right readings.
+
+## A mode over half of the rate
+
+That case then passed, and so did 193 other seeds of it. But their modes lie under 0.52 Hz. With a mode of 0.44 to 0.56 Hz on 40 grids, 9 of 43 figures were wrong. In all nine the mode lay over 0.5 Hz, and in eight the figure was at its image, such as 0.444 Hz for 0.557.
+One value a second gives both the same samples, so only the map's `rate` can tell. The open test now has that case.

@@ -51,3 +51,7 @@ These are from 410 tuning falls, with 86 stale figures from 4 s on and 203 befor
 ## A third pass
 
 On 100 more falls, 6 figures on 4 grids were stale from 4 s on, with or without [the rule that remembers a failed check](../shared-errors.md#a-doubt-that-was-forgotten). No witness failed the check in those six windows. Remembering an earlier doubt of a fall would remove one of them, and 8% of the core's answers.
+
+## After release 0.9.0
+
+[The fourth fitting](../fourth-fitting.md#stale-figures-bursts-and-lost-answers) leaves about a tenth fewer stale figures. Withholding a mode that has sunk under the noise would remove a third of the later ones, but costs 3 points on the core and 22 on `machines`. **The bug is open.**

@@ -31,3 +31,7 @@ They also withhold one of the two wrong readings of `test_pc13_*`. **The bug is 
 ## A third pass
 
 On 32 new brakes from ANDES and TOPS, 3 of 225 readings are wrong, for 4 of 339 with 0.7.0's rules on the same reports. [Stray votes and further peaks beside a mode](../shared-errors.md#a-doubt-that-was-forgotten) mark a third to a half of the wrong readings on our simulator, but cost 5 to 10% of the core's answers, so neither was kept. **The bug is open.**
+
+## After release 0.9.0
+
+A figure that lies over 0.025 Hz from a sharper reading of its mode is now withheld, and so is [a first estimate between the last ringdown's modes](nr4-first-estimate-between-two-modes.md). [Other signs of a blend](../fourth-fitting.md#blends) failed again. **The bug is open.**

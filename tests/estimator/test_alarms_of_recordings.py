@@ -40,10 +40,11 @@ def test_vd3_a_large_swing_whose_damping_falls_under_3_is_an_emergency(tmp_path)
     assert "emergency" in [c.alarm.level for c in simulated(tmp_path, [fault, fall], 15, 74).alarms]
 
 
-def test_a_burst_leaves_no_alarm_of_low_damping_standing_on_a_healthy_grid(tmp_path):
-    events = two_disturbances("burst", np.random.default_rng([1, 7]))
+@pytest.mark.parametrize("seed", [1, 10, 82])
+def test_a_burst_leaves_no_alarm_of_low_damping_standing_on_a_healthy_grid(tmp_path, seed):
+    events = two_disturbances("burst", np.random.default_rng([seed, 7]))
     grid = GridSettings(sensors_per_area=3, least_damping_pct=5.8, ambient_mhz=0.5)
-    world = World(Scenario(grid=grid, events=events), 10, 1)
+    world = World(Scenario(grid=grid, events=events), 10, seed)
     rows = [world.samples(area, 0, 140) for area in range(10)]
     areas = np.repeat(range(10), [len(own) for own in rows])
     np.savez(tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)

@@ -34,10 +34,14 @@ def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping
     assert all(abs(m.damping_pct - 6) <= max(1, 3 * m.standard_error_pct) for m in modes)
 
 
-@xfail_mostly(reason="CO14: a second disturbance gives wrong modes")
-@pytest.mark.parametrize(("story", "seed"), [("burst", 7), ("burst", 357), ("burst", 20022)])
-def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, story, seed):
-    assert false_modes_after(tmp_path, story, seed) == []
+WRONG_AFTER_A_BURST = xfail_mostly(reason="CO14: a second disturbance gives wrong modes")
+
+
+@pytest.mark.parametrize(
+    "seed", [357, *(pytest.param(seed, marks=WRONG_AFTER_A_BURST) for seed in (7, 20022))]
+)
+def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, seed):
+    assert false_modes_after(tmp_path, "burst", seed) == []
 
 
 @xfail_mostly(reason="PC13: a mode is published between two true ones")
@@ -57,3 +61,12 @@ def test_es24_lines_between_one_value_a_second_do_not_bend_a_damping(tmp_path):
     records = recorded(tmp_path, world, lambda hz: interpolated(hz, 30).round(3))
     modes = readings(records, world)
     assert all(abs(m.damping_pct - 4) <= max(1, 3 * m.standard_error_pct) for m in modes)
+
+
+@xfail_mostly(reason="ES24: one value a second gives a mode over 0.5 Hz the samples of its image")
+def test_es24_a_mode_over_half_of_a_hidden_rate_is_not_published_at_its_image(tmp_path):
+    world = grid(56, 21)
+    world.main.hz, world.main.damping_pct = 0.557, 4
+    world.blow(31, 60)
+    records = recorded(tmp_path, world, lambda hz: interpolated(hz, 30).round(3))
+    assert not [mode for record in records for mode in near(record.modes, 1 - 0.557)]

@@ -303,6 +303,7 @@ def _unsupported(alarm: Alarm, is_better_damped: bool, evidence: Evidence) -> It
         yield Call(alarm, said, Level(alarm.rank - 1))
     else:
         is_unproved = alarm.kind in ABOUT_DAMPING and not grounds.has_read_well(alarm, evidence)
+        is_unproved &= not (is_better_damped and alarm.kind == "low_damping")
         yield ending(alarm, "lapsed" if is_unproved or _is_masked(alarm, evidence) else "cleared")
 
 

@@ -17,12 +17,7 @@ from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.shape import amplitude_mhz
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import PHASE_RAD
-from swingwatch.estimator.tuning.certify import (
-    HARMONIC_HZ,
-    HARMONIC_PCT,
-    LARGEST_HARMONIC,
-    MOST_IN_STEP,
-)
+from swingwatch.estimator.tuning.certify import HARMONIC_MATCHES, MOST_IN_STEP, THIRD_FAINTER
 
 Sized = tuple[Candidate, float]  # with its mHz
 
@@ -43,14 +38,18 @@ def _is_made_by(parents: tuple[Sized, ...], candidate: Candidate, mhz: float, ho
     pct = sum(each.hz * each.median_pct for each in peaks) / hz
     # A swing's mHz over its frequency is its angle, in thousandths of a radian.
     angles = math.prod(own_mhz / 1000 / each.peak.hz for each, own_mhz in parents)
-    error_pct = math.hypot(candidate.error_pct, max(each.error_pct for each, _ in parents))
-    below_pct, above_pct = (margin_pct + 2 * error_pct for margin_pct in HARMONIC_PCT)
-    return (
-        abs(peak.hz - hz) < HARMONIC_HZ + error_pct / 100 * hz
-        and pct - below_pct < peak.median_pct < pct + above_pct
-        and mhz / 1000 / hz < LARGEST_HARMONIC[len(parents)] * angles
-        and (len(parents) > 2 or not _is_in_step(peak, peaks, hostile))
-    )
+    share = mhz / 1000 / hz / max(angles, 1e-12) * (1 if len(parents) == 2 else THIRD_FAINTER)
+    parents_pct = max(each.error_pct for each, _ in parents)
+    for most_share, within_hz, (below_pct, above_pct), errors, at_any_phase in HARMONIC_MATCHES:
+        error_pct = math.hypot(errors[0] * candidate.error_pct, errors[1] * parents_pct)
+        if (
+            share < most_share
+            and abs(peak.hz - hz) < within_hz + error_pct / 100 * hz
+            and -below_pct - 2 * error_pct < peak.median_pct - pct < above_pct + 2 * error_pct
+            and (at_any_phase or len(parents) > 2 or not _is_in_step(peak, peaks, hostile))
+        ):
+            return True
+    return False
 
 
 def _is_in_step(peak: Peak, parents: list[Peak], hostile: int) -> bool:

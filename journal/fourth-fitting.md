@@ -1,4 +1,6 @@
-# The error model's fourth fitting, and what it could not mend
+# A fourth fitting of the error model, which is not shipped
+
+Its signs, recipe and weights are in the commit "Withhold blends, and fit the ringdowns' error model to severe faults". The next commit puts 0.9.0's back. The two generators and the rules for blends stay.
 
 ## The problem
 
@@ -21,7 +23,7 @@ Two generators joined the training: 260 `severe` faults, and 240 `firsts`, which
 Ten of the signs were kept, with the larger layers and a decay of 0.13. One `bench learn --only ringdowns` made the weights `b9e684dd`, from stored reports of release 0.9.0's areas. Two of the 56 outside recordings are missing, as their simulations did not end.
 The harmonics' limits changed slightly afterwards, and so did the areas' warnings. The weights grew from 102 to 183 kB.
 
-The next rows are 1,560 new cases, without the rounds and without the rules for blends below. They were used only to choose the limit on the risk, which is now 11%.
+The next rows are 1,560 new cases, without the rounds and without the rules for blends below. They were used only to choose the limit on the risk.
 
 | Weights and limit | Answered: core; `machines`; `events` | Figures | Misleading | Stale: to 4 s; to 7 s; later |
 |---|---|---|---|---|
@@ -42,7 +44,8 @@ Only totals were read. These are 160 cases of `bench unseen faults`, with the se
 | Its weights, with the rules for harmonics and blends | 1,414 | 3 of 3,405 |
 | **The new weights, with those rules** | 1,421 | 5 of 3,534 |
 
-**That is a tie, and no gain.** The weights were kept since they win back the answers that the rules cost, and are better on both sides on the far larger set above.
+**That is a tie, and no gain.** The weights win back the answers that the rules cost, and are better on both sides on the far larger set above. But they had to be better here too.
+They also failed two tests. In a calm run of the protocol, two honest areas lost their weight, where one may. And among made-up rough votes they publish fewer modes, so 8 of 10 poisoners were named. **So they were not shipped,** and the rules cost 4 of these answers.
 An earlier, wider form of the harmonics' rule ran through the whole benchmark on seed 4412. It answered 715 modes for 0.9.0's 719, which is why that rule was narrowed.
 
 ## Blends

@@ -54,4 +54,4 @@ Many wrong readings follow a window that failed the check on the same seconds, o
 
 ## After release 0.9.0
 
-With [the fourth fitting](../fourth-fitting.md#stale-figures-bursts-and-lost-answers), `burst` 357 passes, but the rate is unchanged. Withholding a mode for 16 s after a failed check would remove a third of the wrong figures, for 11 points of the answers on `wide`. **The bug is open.**
+With [a fourth fitting that is not shipped](../fourth-fitting.md#stale-figures-bursts-and-lost-answers), `burst` 357 passes, but the rate is unchanged. Withholding a mode for 16 s after a failed check would remove a third of the wrong figures, for 11 points of the answers on `wide`. **The bug is open.**

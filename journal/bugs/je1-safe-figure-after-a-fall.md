@@ -54,4 +54,4 @@ On 100 more falls, 6 figures on 4 grids were stale from 4 s on, with or without 
 
 ## After release 0.9.0
 
-[The fourth fitting](../fourth-fitting.md#stale-figures-bursts-and-lost-answers) leaves about a tenth fewer stale figures. Withholding a mode that has sunk under the noise would remove a third of the later ones, but costs 3 points on the core and 22 on `machines`. **The bug is open.**
+[A fourth fitting that is not shipped](../fourth-fitting.md#stale-figures-bursts-and-lost-answers) leaves about a tenth fewer stale figures. Withholding a mode that has sunk under the noise would remove a third of the later ones, but costs 3 points on the core and 22 on `machines`. **The bug is open.**

@@ -24,10 +24,10 @@ An alarm still rises while the burst lasts, on 17 of the 90.
 
 **Cause of the case that came back.** Once a burst ends, the decay quickens, which is also what a fading tone does. So the readings that would have cleared the alarm had no kind, and were withheld with no figure.
 
-**Fix.** Such a reading now keeps its figure for the alarms, in `falling_from_pct`, if that is 5% or more. A mode that improves but stays poor is not affected. The alarms no longer drop that figure as a tone's misreading, and the rough end of the same ringdown cannot overrule it.
+**Fix.** Such a reading now keeps its figure for the alarms, in `falling_from_pct`, if that is 5% or more. A mode that improves but stays poor is not affected. The alarms no longer drop that figure as a tone's misreading, and the rough end of the same ringdown cannot overrule it. Three such figures clear the alarm, even if its last range reached zero.
 
 **Measured.** On the 340 cases that were in view, the false alarms that stood after a burst fell from 6 to 3, and all 147 true ones stayed. The original case passes.
-On 340 new cases, together with [the fourth fitting](../fourth-fitting.md), 6 false alerts stood where 5 had, and 74 true alarms where 70 had. Neither run left a false emergency. **So this cause has gone, but the rate has not been shown to fall.**
+On 340 new cases, together with [a fourth fitting that is not shipped](../fourth-fitting.md), 6 false alerts stood where 5 had, and 74 true alarms where 70 had. Neither run left a false emergency. **So this cause has gone, but the rate has not been shown to fall.**
 What is left are modes that die away before three sharp readings, and a burst's sidebands. They stay listed under CO14.
 
 **Tests.** Two more seeds of `test_a_burst_leaves_no_alarm_…`, and `test_je43_the_rough_end_…`.

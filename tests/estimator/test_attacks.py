@@ -192,7 +192,6 @@ def test_valid_reports_with_any_values_cost_no_more_than_their_own_votes(seed, c
     assert not caplog.records
 
 
-@pytest.mark.usefixtures("stated_errors")
 @pytest.mark.parametrize("voting", [True, False])
 def test_a_poisoner_that_pulls_further_than_it_voted_is_named_among_rough_votes(voting):
     fits = honest_fits(AREAS, scatter_pct=1.0)

@@ -21,16 +21,16 @@ from swingwatch.estimator.learned import Network
 FIRST_SEED = 100_000
 CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "drops": 350, "outside": 300}
 CASES |= {"wide": 920, "shedding": 240, "stages": 120, "swells": 100, "tidy": 300, "machines": 540}
-CASES |= {"forcings": 150, "severe": 260, "firsts": 240}
+CASES |= {"forcings": 150}
 TAKES = 2  # plays of each case, with different areas and lies
 TWICE = ("outside",)  # its cases are the most like real grids, and the dearest
 PLAN = Plan(
     start=(-1.3, -1.3, -3, -3.5, -1.5),
-    hidden=(96, 96),
-    members=5,
-    steps=12000,
-    decay=0.13,
-    jitter=0.18,
+    hidden=(64, 48),
+    members=6,
+    steps=9000,
+    decay=0.2,
+    jitter=0.15,
 )
 FREEDOM = 4  # of Student's distribution
 # A reading counts as wrong beyond so many scales, a little sooner than the benchmark's 3 errors.

@@ -12,7 +12,7 @@ A test that is wrong may be replaced only by one that is as strict, and someone 
 | The marks of open bugs in `support/known.py` | Yes. Two of the three accepted a pass, and one of those accepted any error. | They are stricter. Each old seed stays, and must now pass. The longer wait in AD49's test gives the bug more time to show. |
 | The whole range in `archive/test_expired_ranges.py` | Yes. It judged the ranges as soon as their end had come. | Yes. The same range is demanded, and a hole that stays still fails it. |
 
-**The package's peak.** The comparison of every steady window is stricter than the old test. But it would have passed with no steady window at all. And where the warnings differed, the peak had only to match some window's size, even that of the tone's faint first one. The test now demands steady windows, and a peak that is no smaller than the smallest of them.
+**The package's peak.** The comparison of every steady window is stricter than the old test. But it would have passed with no steady window at all. And where the warnings differed, the peak had only to match some window's size, even that of the tone's faint first one. The test now demands steady windows, and a peak that reaches their median, to the same 0.5 mHz. In two runs the median was 41.4 mHz and the peak 42.3.
 
 **A risk of the strict marks.** A live test of an open bug now fails the suite if its bug happens not to show, or if a busy machine ends it in another way. That was chosen [on purpose](trusting-the-tests.md), and this check did not measure how often it happens.
 

@@ -1,6 +1,7 @@
 import json
 import zipfile
 from operator import itemgetter
+from statistics import median
 from urllib.request import urlopen
 
 import pytest
@@ -49,9 +50,12 @@ def check_sizes(*runs):
     """A tone's peak leaves out what no area had warned of yet. When an area warns depends on the
     ambient level that it has learnt, which no package holds. The sizes do not depend on that."""
     (live, published), (again, found) = runs
+    steady = []
     for end in range(live["start"] + SETTLING_S, live["end"] - SETTLING_S, 2):
         one, other = (max(n["amplitude_mhz"] for n in each[end]) for each in (published, found))
         assert one == pytest.approx(other, abs=0.5)
+        steady.append(one)
+    assert steady and again["peak_mhz"] >= median(steady) - 0.5
     one, other = (
         {end: sorted(n["areas"]) for end in each for n in each[end] if n["kind"] != "oscillating"}
         for each in (published, found)

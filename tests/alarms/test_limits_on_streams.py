@@ -122,3 +122,15 @@ def test_qg2_a_name_that_only_begins_as_another_does_is_another_terminal():
 
 def test_a_current_that_is_named_after_its_station_is_cut_as_one_name():
     assert TerminalIndex(["ASH LINE TO CEDA"]).rows("ASH LINE TO CEDAR FALLS") == [0]
+
+
+@pytest.mark.parametrize("rows, mw", [(5, 62), (3, 49), (2, 36), (1, 0)])
+def test_qg3_pulses_that_keep_a_beat_count_unless_they_last_one_frame(rows, mw):
+    (values := pmu(mw=0))[2] += 100 / 0.3 * (np.arange(1800) % 15 < rows)
+    assert watch(stream(values), band=(1, 5))[0].size == pytest.approx(mw, rel=0.1, abs=0.5)
+
+
+def test_qg3_bursts_of_faulty_values_that_keep_no_beat_are_mended():
+    starts = np.random.default_rng(4).integers(10, 60, 60).cumsum()
+    (values := pmu(mw=0))[2, np.isin(np.arange(1800), [starts, starts + 1])] *= 2
+    assert watch(stream(values), band=(1, 5))[0].size < 0.5

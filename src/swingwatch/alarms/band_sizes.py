@@ -13,7 +13,17 @@ from zlib import crc32
 
 import numpy as np
 
-from swingwatch.arrays import LEAD_S, LIVE_SHARE, STEP_S, WINDOW_S, Floats, Readings, bridged, hann
+from swingwatch.arrays import (
+    LEAD_S,
+    LIVE_SHARE,
+    STEP_S,
+    WINDOW_S,
+    Flags,
+    Floats,
+    Readings,
+    bridged,
+    hann,
+)
 from swingwatch.config.desk import MOST_LIMITS, Limit
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.power import believable_power, mend_spikes
@@ -27,6 +37,7 @@ PADDING = 4
 EDGE_CYCLES = 0.1  # in the span. Noise moves a tone's frequency by less than this
 INSIDE = 1e-6  # so that the wire's rounding leaves a tone in its band
 NEAR_HALF = 0.45  # of a beat. A faster swing may itself be what keeps that beat
+LEAST_PULSES, PULSE_FRAMES, ON_THE_BEAT = 6, 1.5, 0.75  # the last is a share of their gaps
 TONES = 4  # the largest of a band, which are told apart so that one can be shelved
 LARGEST = 1e6
 FIELDS = {"MW": "mw", "Mvar": "mvar", "%": "voltage_kv"}  # of `Readings`, by unit
@@ -177,12 +188,23 @@ def _sent(limit: Limit, own: Readings, row: int) -> Floats | None:
 
 def _believable(limit: Limit, sent: Floats, rate: int) -> Floats:
     """Mended as the detector's signals are, but at the stream's own rate."""
-    if limit.unit != "%":
-        return np.asarray(
-            believable_power(sent[:, None], rate)[int(limit.unit == "Mvar"), 0], float
-        )
-    mend_spikes(kv := np.where(sent > 0, sent, np.nan).astype(np.float32)[None])
-    return np.asarray(kv[0, 0], float)
+    given = sent[row := int(limit.unit == "Mvar")].astype(np.float32)
+    if limit.unit == "%":
+        mend_spikes(kv := np.where(sent > 0, sent, np.nan).astype(np.float32)[None])
+        mended = kv[0, 0]
+    else:
+        mended = believable_power(sent[:, None], rate)[row, 0]
+    is_spike = np.isfinite(mended) & (mended != given)
+    return np.asarray(np.where(is_spike & _are_pulses(is_spike), given, mended), float)
+
+
+def _are_pulses(is_spike: Flags) -> bool:
+    """A load's short pulses last for over one frame and keep a beat. Faulty values do not."""
+    starts = np.flatnonzero(is_spike[1:] & ~is_spike[:-1])
+    if len(starts) < LEAST_PULSES or is_spike.sum() < PULSE_FRAMES * len(starts):
+        return False
+    gaps = np.diff(starts)
+    return bool(np.mean(abs(gaps - np.median(gaps)) <= 1) >= ON_THE_BEAT)
 
 
 def encode(sizes: dict[int, BandSize]) -> bytes:

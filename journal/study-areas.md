@@ -22,4 +22,5 @@ This changes what a study stores about a file, so its format is now 2. A study o
 
 - One run counts a sensor as unwatched before its first sample, and for ever after its last. A study does so only for the hour after it. Otherwise each new file would have all earlier hours done again.
 - Two files that give one station different values at one time make two areas in one run. A study keeps both in the station's area, and warns.
+- If an area map names only a station's first file, one run keeps the station in its later files too. A study leaves those files out, and names them.
 - A dead line's voltage is forgotten at each hour (NU6).

@@ -4,14 +4,21 @@ import shutil
 
 import numpy as np
 import pytest
+from support import pmu
 from support.archives import HOUR, table, write
 
 import swingwatch
 from swingwatch import UserError, make_study
 from swingwatch.offline.options import Options
 from swingwatch.phasor.area_notes import note_area
+from swingwatch.phasor.codec.configuration import (
+    Configuration,
+    Phasor,
+    Station,
+    encode_configuration,
+)
 from swingwatch.study.catalogue import Catalogue
-from swingwatch.study.listing import find_files, look_into
+from swingwatch.study.listing import File, find_files, look_into
 from swingwatch.study.recipe import Recipe
 
 AREAS = "Ash,North\nBeech,North\nCedar,South\n"
@@ -40,6 +47,10 @@ def mapped(folder):
 
 def told(alarms):
     return [(each.event, each.alarm.level, each.at) for each in alarms]
+
+
+def watched(records):
+    return [(each.contributing, each.unwatched_sensors) for each in records]
 
 
 def catalogue_of(folder, known=None, **options):
@@ -126,3 +137,56 @@ def test_the_warnings_that_arise_in_the_work_are_printed(tmp_path, capfd):
     write(tmp_path / "in/other.csv", 1, 30, stations=["Ash"])
     make_study(tmp_path / "in", tmp_path / "out", jobs=1, progress=True)
     assert "differ from one of the same name" in capfd.readouterr().err
+
+
+def renamed(folder, *files):
+    """Each file has stretches of 10 s, and each stretch the names of its stations."""
+    folder.mkdir()
+    stretches = [(number, names) for number, own in enumerate(files) for names in own]
+    for at, (number, names) in enumerate(stretches):
+        phasors = Phasor(), Phasor("I", True)
+        stations = (Station(name, 1 + n, phasors=phasors) for n, name in enumerate(names.split()))
+        config = Configuration(1, tuple(stations))
+        with (folder / f"{number}.c37").open("ab") as file:
+            file.write(encode_configuration(config) + pmu.frames(config, 10 * at, 10 * at + 10))
+    return folder
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mapped", [None, "Ash", "Oak", "Elm"])
+def test_qf2_a_renamed_station_goes_on_in_later_files(tmp_path, mapped):
+    folder = renamed(tmp_path / "in", ["Ash"], ["Ash", "Oak"], ["Oak", "Elm"], ["Elm"] * 3)
+    (area_map := tmp_path / "areas.csv").write_text(f"{mapped},Ash\n")
+    study = make_study(folder, tmp_path / "out", jobs=1, area_map=mapped and area_map)
+    assert study.contents.names == {0: "Ash"}
+    assert not (study.contents.problems or any(gap.stations for gap in study.findings.gaps))
+    whole = swingwatch.analyze(sorted(folder.iterdir()))
+    assert watched(study.records()) == watched(whole.records)
+
+
+def test_a_renamed_station_stays_apart_from_one_that_takes_its_name(tmp_path):
+    folder = renamed(tmp_path / "in", ["Ash"], ["Ash", "Oak"], ["Oak Ash"])
+    assert catalogue_of(folder).area_names == {0: "Ash", 1: "Oak"}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("original", [[], ["Beech Line 1 MW"]])
+def test_qf1_a_swing_is_found_on_the_line_of_a_copy_in_the_same_table(tmp_path, original):
+    rows = with_lines("Beech Line 1 MW", seconds=50)
+    rows["Beech copy frequency (Hz)"] = rows["Beech frequency (Hz)"]
+    rows["Beech copy Line 1 MW"] = rows["Beech Line 1 MW"]
+    save(tmp_path, "all.csv", rows, [*rows.columns[1:4], *original, *rows.columns[-2:]])
+    whole = swingwatch.analyze(tmp_path / "all.csv")
+    assert list(whole.areas.values()) == ["Ash", "Beech", "Cedar"]
+    assert [each.alarm.level for each in whole.alarms] == ["emergency"]
+
+
+def test_qf4_files_of_power_keep_the_areas_that_they_had_in_format_1():
+    def listed(name, *areas, **more):
+        stations = {area: [area] for area in areas}
+        return File(name=name, stamp="", spans=[(HOUR, HOUR + 60)], stations=stations, **more)
+
+    files = [listed("a.csv", "Ash"), listed("b.csv", "Ash Line 1", "Tie", has_frequency=False)]
+    catalogue = Catalogue(files, Recipe.of(Options()), names := {0: "Ash", 1: "other channels"})
+    assert catalogue.area_names == names
+    assert [each.area for each in catalogue.files[1].sensors] == ["Ash", "other channels"]

@@ -196,7 +196,11 @@ class Recording:
     def _placed(self, area: int, start_s: float, end_s: float) -> Iterator[Readings]:
         line_ends = self._line_ends(area, start_s, end_s)
         for source, (sensors, rows) in self._parts[area].items():
-            is_there, lines = shared_s(_extent(source), (start_s, end_s)) > 0, line_ends[source][1]
+            is_there = shared_s(_extent(source), (start_s, end_s)) > 0
+            # A copy is no sensor, so only `terminals` has the lines that it lends to its original.
+            indices, ends = line_ends[source]
+            owners, read = (n for n in indices for _ in source.sensors[n].terminals), set(rows)
+            lines = [end for owner, end in zip(owners, ends, strict=True) if owner in read]
             for own in source.at_own_rates(rows, start_s, end_s) if is_there else ():
                 of_sensors, of_lines = own.places or (range(len(sensors)), range(len(lines)))
                 places = [sensors[at] for at in of_sensors], [lines[at] for at in of_lines]

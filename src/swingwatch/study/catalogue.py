@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.names import folded, some_of
-from swingwatch.phasor.readers.grouping import area_ids, group_into_areas, mapped_file
+from swingwatch.phasor.readers.grouping import EXTRAS, area_ids, group_into_areas, mapped_file
+from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.source import Span, plain_name
 from swingwatch.phasor.recording import check_date_order
-from swingwatch.study.listing import UNMATCHED, File, warnings_kept
+from swingwatch.study.listing import UNMATCHED, Entry, File, warnings_kept
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.spans import clipped, extend, joined, without
 
@@ -38,6 +39,7 @@ class Catalogue:
         """Areas keep their ids in `known_names`. New ones follow in the order that they appear."""
         read = sorted((f for f in files if f.spans), key=lambda f: (f.spans[0], f.name))
         check_date_order(read)  # type: ignore[arg-type]
+        read = [f if f.has_frequency else _as_in_format_1(f, known_names or {}) for f in read]
         from_s = -math.inf if recipe.from_ is None else recipe.from_
         to_s = math.inf if recipe.to is None else recipe.to
         with warnings_kept() as self.notes:
@@ -109,6 +111,14 @@ class Catalogue:
         return tuple(each.name for each in self.members if each.is_terminal and each.area == area)
 
 
+def _as_in_format_1(file: File, area_names: Mapping[int, str]) -> File:
+    """A file of powers alone listed its lines as areas, which then joined the study's."""
+    homes = {folded(name): name for name in area_names.values()}
+    areas = (homes.get(parent_of(folded(each.area), homes), EXTRAS) for each in file.sensors)
+    placed = (replace(each, area=area) for each, area in zip(file.sensors, areas, strict=True))
+    return replace(file, sensors=tuple(placed))
+
+
 def _grouped(files: list[File], area_map: dict[str, str]) -> list[File]:
     """By the rules for one recording. Sensors that are in no area are left out."""
 
@@ -117,9 +127,10 @@ def _grouped(files: list[File], area_map: dict[str, str]) -> list[File]:
 
     kinds = [kind_of(file) for file in files]
     firsts = dict(zip(kinds[::-1], files[::-1], strict=True))  # most files differ only in time
+    sensors = _under_first_names({kind: firsts[kind].sensors for kind in dict.fromkeys(kinds)})
     rows = {
-        kind: [each.as_row(Path(firsts[kind].name)) for each in firsts[kind].sensors]
-        for kind in dict.fromkeys(kinds)
+        kind: [each.as_row(Path(firsts[kind].name)) for each in own]
+        for kind, own in sensors.items()
     }
     notes = {Path(file.name): file.noted for file in firsts.values()}
     every = [row for own in rows.values() for row in own]
@@ -134,7 +145,7 @@ def _grouped(files: list[File], area_map: dict[str, str]) -> list[File]:
     placed = {
         kind: tuple(
             replace(each, area=homes[id(row)])
-            for each, row in zip(firsts[kind].sensors, own, strict=True)
+            for each, row in zip(sensors[kind], own, strict=True)
             if id(row) in homes
         )
         for kind, own in rows.items()
@@ -143,6 +154,34 @@ def _grouped(files: list[File], area_map: dict[str, str]) -> list[File]:
         replace(file, sensors=placed[kind], stations={})
         for file, kind in zip(files, kinds, strict=True)
     ]
+
+
+def _under_first_names(layouts: dict[object, tuple[Entry, ...]]) -> dict[object, tuple[Entry, ...]]:
+    """A station that is renamed within a file keeps the name under which an earlier file had it,
+    unless some file has a station of each name. The layouts are in the order of their times."""
+    holders = defaultdict[str, set[object]](set)
+    for kind, own in layouts.items():
+        for each in own:
+            holders[folded(each.station)].add(kind)
+    first_names: dict[str, str] = {}
+    names = defaultdict[str, dict[str, None]](dict)  # all of each renamed station's
+    for each in (each for own in layouts.values() for each in own):
+        key = folded(each.station)
+        known = (first_names.get(folded(alias)) for alias in each.aliases)
+        first = next((n for n in known if n and holders[folded(n)].isdisjoint(holders[key])), None)
+        if first and key not in first_names:
+            names[first].update(dict.fromkeys((*each.aliases, each.station)))
+            holders[folded(first)] |= holders[key]
+        first_names.setdefault(key, first or each.station)
+
+    def renamed(each: Entry) -> Entry:
+        first = first_names[folded(each.station)]
+        if first not in names or each.namesake:
+            return each
+        lines = tuple(name.replace(each.station, first, 1) for name in each.terminals)
+        return replace(each, station=first, terminals=lines, aliases=tuple(names[first]))
+
+    return {kind: tuple(map(renamed, own)) for kind, own in layouts.items()}
 
 
 def _numbered(names: list[str], known_names: Mapping[int, str]) -> dict[str, int]:

@@ -47,9 +47,9 @@ class Entry(Struct, frozen=True, array_like=True):
         return cls(own.station, own.channel, terminals, *given)
 
     def as_row(self, path: Path) -> Row:
-        given = {"area": self.area, "same_as": self.same_as, "alias": next(iter(self.aliases), "")}
+        given = {"area": self.area, "same_as": self.same_as}
         sensor = Sensor(self.station, self.channel, is_extra=self.is_extra, **given)  # type: ignore[arg-type]
-        return Row(sensor, self.namesake or self.station, path)
+        return Row(sensor, self.namesake or self.station, path, listed_aliases=self.aliases)
 
 
 class File(Struct, kw_only=True, omit_defaults=True):
@@ -71,7 +71,7 @@ class File(Struct, kw_only=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         self.sensors = self.sensors or tuple(
-            Entry(station, is_extra=not self.has_frequency, area=area * self.has_frequency)
+            Entry(station, is_extra=not self.has_frequency, area=area)
             for area, stations in self.stations.items()
             for station in stations
         )

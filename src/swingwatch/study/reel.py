@@ -81,18 +81,22 @@ class Reel:
         return self._open
 
     def _read(self, file: File) -> list[tuple[Path, SensorSource]]:
-        """Each sensor gets the area that the catalogue has given it."""
+        """Each sensor gets the name and the area that the catalogue has given it."""
         areas: dict[tuple[str, str], str] = {}
         for each in reversed(file.sensors):
             for name in map(folded, (each.station, *each.aliases)):
                 areas[name, ""] = areas[name, each.channel] = each.area
+        stations = {folded(each.station) for each in file.sensors}
+        first_names = {folded(name): e.station for e in file.sensors for name in e.aliases}
         sources = list(read_files([self.folder / file.name], self.hints))
         for _, source in sources:
             for at, own in enumerate(source.sensors):
                 area = areas.get((name := folded(own.station), own.channel)) or areas.get(
                     (name, "")
                 )
-                source.sensors[at] = replace(own, area=area or "")
+                first = own.station if name in stations else first_names.get(name, own.station)
+                lines = tuple(line.replace(own.station, first, 1) for line in own.terminals)
+                source.sensors[at] = replace(own, station=first, terminals=lines, area=area or "")
         return sources
 
     def _note_absent(self, entries: list[Entry]) -> None:

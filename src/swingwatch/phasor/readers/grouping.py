@@ -37,10 +37,12 @@ class Row:
     path: Path
     parts: list[tuple[SensorSource, int]] = field(default_factory=list)
     line_ends: LineEnds = field(default_factory=LineEnds)
+    listed_aliases: tuple[str, ...] = ()  # in place of its parts', while its files are closed
 
     def aliases(self) -> tuple[str, ...]:
         sensors = self.sensor, *(source.sensors[index] for source, index in self.parts)
-        return tuple(dict.fromkeys(each.alias for each in sensors if each.alias))
+        own = dict.fromkeys(each.alias for each in sensors if each.alias)
+        return self.listed_aliases or tuple(own)
 
 
 def shared_s(one: Span, other: Span) -> float:

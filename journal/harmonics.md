@@ -29,7 +29,9 @@ The cosine's limit is 0.85. The phase works because a short circuit starts every
 2. The phase is no test where a true mode lies near the harmonic, since that turns it and magnifies it. One of 260 grids published 1.7% for 15 windows, where its mode had 6.6%. So a match within 0.004 Hz and 0.4 point now counts at any phase, up to a factor of 1.
 3. With the parents' errors, a factor of 0.6 hid 28 answerable true modes on 420 core grids. Nine harmonics in ten have a factor under 0.3, and nearly all those modes were over it. So a larger reading must now match more closely, which leaves about 6 of the 28.
 
-On 80 new grids, 1 of 1,915 figures lies at no mode, where release 0.9.0 has 223 of 2,102. That was with [weights that are not shipped](fourth-fitting.md). With the shipped ones, the rule's first form passed the original case on its 20 seeds, and on 20 with other frequencies, dampings, ties and sizes.
+On 80 new grids, 1 of 1,915 figures lies at no mode, where release 0.9.0 has 223 of 2,102. That was with [weights that are not shipped](fourth-fitting.md). With the shipped ones, the original case has no false figure on its 20 seeds, nor on 20 with other frequencies, dampings, ties and sizes.
+
+This rule and those for [blends](fourth-fitting.md#blends) cost a few answers. On `bench calibration`, the core went from 91.8 to 91.6%, and `machines` from 92.5 to 91.9%, with as many misleading figures.
 
 ## What liars can do
 

@@ -17,6 +17,10 @@ A tone's peak leaves out what no area had yet warned of. When an area warns depe
 
 Making the peak independent of the warnings was not built. It would count a ringdown that comes just before a tone into that tone's size.
 
+## A further failure, on a busy machine
+
+A test of a liar's slow batches failed once, and the cause was in the product. The limit on a batch's time raises an error from a signal, once. It happened to meet a finalizer, where Python drops errors, so that batch was read with no limit. The error is now raised again until the work ends.
+
 ## The free disk
 
 Seven tests failed with under 8 GiB free. Every test, and every program that a test starts, now sees its disk as half of 200 GiB (`tests/support/roomy`). A disk that a test mounts stays as it is.

@@ -23,9 +23,10 @@ def time_limit(limit_s: float) -> Iterator[None]:
     until_s, is_running = time.thread_time() + limit_s, True
 
     def look(*_: object) -> None:
-        nonlocal is_running
+        nonlocal until_s
         if is_running and time.thread_time() > until_s:
-            is_running = False
+            # Python drops an error that meets a finalizer, so it may have to be raised again.
+            until_s = time.thread_time() + limit_s / 2
             raise OutOfTime
 
     signal.signal(signal.SIGVTALRM, look)

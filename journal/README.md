@@ -38,6 +38,7 @@ How one area fits its samples:
 
 - [The local estimator](local-estimator.md)
 - [Telling a harmonic from a mode](harmonics.md)
+- [Fitting the error model with severe faults](fourth-fitting.md)
 - [The fit in Python, with three kernels](python-fit.md)
 - [Finding where a disturbance began](onsets.md)
 - [Tying the modes' phases to one disturbance](disturbance-phases.md)

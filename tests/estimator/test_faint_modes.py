@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 from scipy.signal import lfilter
-from support.known import xfail_mostly
+from support.known import xfail_always
 
 import swingwatch
 
 
 @pytest.mark.parametrize(
-    "seed", [0, pytest.param(2, marks=xfail_mostly(reason="SO1: neither odds nor fit is sure"))]
+    "seed", [0, pytest.param(2, marks=xfail_always(reason="SO1: neither odds nor fit is sure"))]
 )
 def test_so1_a_faint_mode_under_3_percent_beside_larger_ones_gets_a_warning(tmp_path, seed):
     time_s, chance = np.arange(110 * 30) / 30, np.random.default_rng(seed)

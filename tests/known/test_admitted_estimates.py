@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from support.known import xfail_mostly
+from support.known import xfail_always
 from support.scenes import QUIET, records_of
 
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
@@ -33,17 +33,17 @@ def splits_as_clocks_go_wrong(areas, error_hz):
     return [each for record in records_of(map(window, range(20))) for each in record.notices]
 
 
-@xfail_mostly(reason="AD17: without arrivals, a clock that goes wrong looks like an island")
+@xfail_always(reason="AD17: without arrivals, a clock that goes wrong looks like an island")
 def test_ad17_two_clocks_that_start_to_drift_get_no_split_notice():
     assert not splits_as_clocks_go_wrong(2, 0.03)
 
 
-@xfail_mostly(reason="AL30: without arrivals, clocks that step by over 40 mHz are an island")
+@xfail_always(reason="AL30: without arrivals, clocks that step by over 40 mHz are an island")
 def test_al30_clocks_that_go_wrong_by_1000_ppm_are_not_confirmed():
     assert not any(notice.confirmed for notice in splits_as_clocks_go_wrong(5, 0.06))
 
 
-@xfail_mostly(reason="ES63: without arrivals, clocks whose error changes are a confirmed island")
+@xfail_always(reason="ES63: without arrivals, clocks whose error changes are a confirmed island")
 @pytest.mark.parametrize(
     "error_hz", [lambda s: 0.03 * np.exp(-s / 120), lambda s: 0.03 - 0.012 * (s >= 24)]
 )

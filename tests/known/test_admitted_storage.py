@@ -8,7 +8,7 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 from support.archive import open_rig
-from support.known import xfail_live
+from support.known import xfail_always
 from support.ledger import append_refusals, live_ledger
 
 from drill.planted import ungated
@@ -35,7 +35,7 @@ async def replayed(stores, from_s, to_s):
         return str(error)
 
 
-@xfail_live(reason="AD49: a member that is resumed from a snapshot votes with an old log")
+@xfail_always(reason="AD49: a member that is resumed from a snapshot votes with an old log")
 async def test_ad49_a_member_that_goes_back_in_time_loses_no_record(folder, monkeypatch):
     """A resumed keeper is already past its start gate, so this one is started past it."""
     async with live_ledger(folder) as cluster, cluster.client() as ledger:
@@ -52,7 +52,7 @@ async def test_ad49_a_member_that_goes_back_in_time_loses_no_record(folder, monk
     assert found is None or found.sequence == head.sequence
 
 
-@xfail_live(reason="AD51: with one machine gone, a second crash stops the ledger")
+@xfail_always(reason="AD51: with one machine gone, a second crash stops the ledger")
 async def test_ad51_two_sound_members_go_on_after_one_of_them_crashes(folder):
     async with live_ledger(folder) as cluster, cluster.client() as ledger:
         await cluster.stop(C)
@@ -62,7 +62,7 @@ async def test_ad51_two_sound_members_go_on_after_one_of_them_crashes(folder):
         assert await head_within(ledger, 15) == head
 
 
-@xfail_live(reason="AD58: on one server, acknowledged samples do not survive its disk")
+@xfail_always(reason="AD58: on one server, acknowledged samples do not survive its disk")
 async def test_ad58_what_one_server_acknowledges_survives_the_loss_of_its_disk(stores):
     """The stores are laid out as by `up`."""
     await stores.store_three_copies(0, 4)
@@ -73,7 +73,7 @@ async def test_ad58_what_one_server_acknowledges_survives_the_loss_of_its_disk(s
     assert await replayed(stores, 0, 4) == stores.frames(0, 4)
 
 
-@xfail_live(reason="AD33: an audit cannot judge a small difference in another release's record")
+@xfail_always(reason="AD33: an audit cannot judge a small difference in another release's record")
 async def test_ad33_another_releases_record_that_is_two_points_out_is_refuted(
     tmp_path, monkeypatch
 ):
@@ -87,7 +87,7 @@ async def test_ad33_another_releases_record_that_is_two_points_out_is_refuted(
     assert audit.conclusive and not audit.agrees
 
 
-@xfail_live(reason="AD54: replays fail if two stores' machines restart while another is down")
+@xfail_always(reason="AD54: replays fail if two stores' machines restart while another is down")
 async def test_ad54_a_replay_is_answered_after_two_stores_restart_while_another_is_down(stores):
     down, *restarted = stores.homes()
     await stores.store_three_copies(0, 4)

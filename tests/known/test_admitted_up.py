@@ -7,7 +7,7 @@ import urllib.request
 from contextlib import ExitStack
 
 import pytest
-from support.known import xfail_live
+from support.known import xfail_always
 from support.site import fetch, within
 from support.starving import paused, starved
 
@@ -34,7 +34,7 @@ def records(site, from_s=0, to_s=None):
     return within(10, lambda: api(site, path))["records"]
 
 
-@xfail_live(reason="AD5: a starved gateway says overdue after more than 4 s")
+@xfail_always(reason="AD5: a starved gateway says overdue after more than 4 s")
 def test_ad5_a_starved_gateway_says_overdue_within_4_s(site):
     started(site)
     direct, ages_s = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
@@ -58,7 +58,7 @@ def test_ad5_a_starved_gateway_says_overdue_within_4_s(site):
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the disks slow")
-@xfail_live(reason="AD6: slow ledger disks miss windows")
+@xfail_always(reason="AD6: slow ledger disks miss windows")
 def test_ad6_no_window_is_missed_on_slow_disks(site):
     """A sync takes 0.5 s on a disk of 20 IOPS, and here twice that, as other work shares it."""
     started(site)
@@ -73,7 +73,7 @@ def test_ad6_no_window_is_missed_on_slow_disks(site):
     assert reasons and "missed_deadline" not in reasons, reasons
 
 
-@xfail_live(reason="AD59: frames that come while an area's service restarts are never stored")
+@xfail_always(reason="AD59: frames that come while an area's service restarts are never stored")
 def test_ad59_a_restart_of_the_service_leaves_no_gap_in_its_samples(site):
     def ranges_past(time_s):
         ranges = (api(site, "areas/1/acknowledged") or {}).get("ranges")

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from support.days import day_warns
-from support.known import seeds, xfail_mostly
+from support.known import seeds, xfail_always
 from support.quiet_grid import (
     MODES_HZ,
     blow,
@@ -40,13 +40,13 @@ from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, ERROR_PCT, HZ
 pytestmark = pytest.mark.slow
 
 
-@xfail_mostly(reason="DY6: a healthy mode that swells by chance can warn of a fall")
+@xfail_always(reason="DY6: a healthy mode that swells by chance can warn of a fall")
 def test_dy6_a_healthy_slow_mode_does_not_warn(monkeypatch):
     monkeypatch.setitem(WATCHED_S, "ordinary", (3536, 6000))
     assert not day_warns("ordinary", 8086)
 
 
-@xfail_mostly(reason="JE4: a sudden fall on a quiet grid shows only after some time")
+@xfail_always(reason="JE4: a sudden fall on a quiet grid shows only after some time")
 def test_je4_no_old_figure_is_dated_after_a_sudden_fall():
     for seed in range(12):
         for record in records(traces(seed, np.where(TIMES_S < 900, 10, 1.5)), 880, 1000):
@@ -54,13 +54,13 @@ def test_je4_no_old_figure_is_dated_after_a_sudden_fall():
                 assert mode.damping_pct < 5 or mode.describes_until <= 900
 
 
-@xfail_mostly(reason="JE47: two close, poorly damped modes can raise no ambient alarm")
+@xfail_always(reason="JE47: two close, poorly damped modes can raise no ambient alarm")
 def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
     for seed in range(400, 410):
         assert alarms_of(records(close_pair(seed), 800, 1180))
 
 
-@xfail_mostly(reason="JE5: on some grids, many certified ambient figures mislead")
+@xfail_always(reason="JE5: on some grids, many certified ambient figures mislead")
 def test_je5_no_more_than_one_figure_in_200_misleads(monkeypatch):
     day = make_day("ordinary", 52007, 20)
     monkeypatch.setitem(WATCHED_S, "ordinary", (3504, 3632))
@@ -86,12 +86,12 @@ def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode(se
     assert min(mode.damping_pct for each in records(grid, 480, 700) for mode in each.modes) > 5
 
 
-@xfail_mostly(reason="JE18: after one mode moves, a frequency between its two can be certified")
+@xfail_always(reason="JE18: after one mode moves, a frequency between its two can be certified")
 def test_je18_no_figure_is_dated_after_a_move_that_it_has_not_followed():
     assert not any(left_behind_by_a_move(seed) for seed in range(400, 410))
 
 
-@xfail_mostly(reason="JE19: a tone that comes and goes beside a healthy mode makes it read as poor")
+@xfail_always(reason="JE19: a tone that comes and goes beside a healthy mode makes it read as poor")
 def test_je19_a_tone_that_comes_and_goes_does_not_make_a_mode_read_as_poor():
     force = 0.4 * np.sin(2 * np.pi * 0.508 * TIMES_S) * (TIMES_S % 120 < 60)
     for seed in range(4):
@@ -99,7 +99,7 @@ def test_je19_a_tone_that_comes_and_goes_does_not_make_a_mode_read_as_poor():
             assert all(m.damping_pct > 5 for m in record.modes if abs(m.frequency_hz - 0.5) < 0.03)
 
 
-@xfail_mostly(reason="JE42: a sinking mode that stays small by chance can read as too safe")
+@xfail_always(reason="JE42: a sinking mode that stays small by chance can read as too safe")
 def test_je42_no_figure_of_a_sinking_mode_is_three_errors_too_safe():
     pct = np.interp(TIMES_S, (550, 850), (10, 1.5))
     for seed in range(24):
@@ -109,7 +109,7 @@ def test_je42_no_figure_of_a_sinking_mode_is_three_errors_too_safe():
                 assert mode.damping_pct < true_pct + 3 * mode.standard_error_pct
 
 
-@xfail_mostly(reason="XM3: a poor mode whose frequency wanders gets only a range")
+@xfail_always(reason="XM3: a poor mode whose frequency wanders gets only a range")
 def test_xm3_a_poor_mode_whose_frequency_wanders_reads_as_poor():
     assert any(top < 5 for top in tops_of_a_wandering_mode(0, 0.04, 300))
 
@@ -119,7 +119,7 @@ def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure(seed):
     assert len(tops_of_a_wandering_mode(seed, 0.03, 500)) == 1
 
 
-@xfail_mostly(reason="JE42: an interval lags a slide")
+@xfail_always(reason="JE42: an interval lags a slide")
 def test_je42_the_interval_of_a_quickly_sinking_mode_reaches_down_to_it():
     pct = np.interp(TIMES_S, (550, 850), (10, 1.5))
     found = [mode for seed in (0, 2, 7) for mode in figures(traces(seed, pct), 640, 900)]
@@ -136,12 +136,12 @@ def test_dy4_a_frequency_that_has_moved_is_right_a_minute_later():
     assert np.median(found_hz) < 0.51
 
 
-@xfail_mostly(reason="DY6: a slow mode that drops to 6% can warn")
+@xfail_always(reason="DY6: a slow mode that drops to 6% can warn")
 def test_dy6_a_slow_mode_that_drops_to_6_percent_does_not_warn():
     assert not day_warns("drop", 20)
 
 
-@xfail_mostly(reason="OD1: a vote leans towards the dampings of its neighbours")
+@xfail_always(reason="OD1: a vote leans towards the dampings of its neighbours")
 def test_od1_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
     readings = []
     for rng in map(np.random.default_rng, range(8)):
@@ -151,14 +151,14 @@ def test_od1_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
     assert np.mean(readings) == pytest.approx(2.5, abs=0.3)
 
 
-@xfail_mostly(reason="JE4: a fall with a fault whose samples were lost shows only after some time")
+@xfail_always(reason="JE4: a fall with a fault whose samples were lost shows only after some time")
 def test_je4_the_old_figure_is_not_dated_after_any_fault_whose_samples_were_lost():
     grid = traces(2, np.where(TIMES_S < 625, 10, 4), blow(625, 40))
     found = figures(np.where(abs(TIMES_S - 626.5) < 2.5, np.nan, grid), 630, 720)
     assert max(mode.describes_until for mode in found if mode.damping_pct > 5) < 625
 
 
-@xfail_mostly(reason="JE19: three bursts of a faint tone sharpen a lone area's vote")
+@xfail_always(reason="JE19: three bursts of a faint tone sharpen a lone area's vote")
 def test_je19_a_faint_tone_that_came_and_went_three_times_does_not_sharpen_its_mode():
     bursts = sum(tone(0.55, 2, at_s, at_s + 150) for at_s in (100, 450, 800))
     for seed in range(10):
@@ -192,7 +192,7 @@ def test_uw2_a_moderate_forcing_leaves_no_range_at_its_frequency(seed):
     assert invented(records(traces(seed, force=forcing(0.38, 4, 620)), 600, 900), MODES_HZ) == []
 
 
-@xfail_mostly(reason="XM4: a wandering mode can still be fitted as two")
+@xfail_always(reason="XM4: a wandering mode can still be fitted as two")
 def test_xm4_a_poor_mode_whose_frequency_wanders_is_listed_once():
     grid = traces(6, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 500))
     for record in records(grid, 800, 880):
@@ -209,12 +209,12 @@ def fall_of_the_fastest_mode(monkeypatch, seed, start_s, stop_s):
     return [entry for entry in listed if abs(entry.hz - hz) < 0.05]
 
 
-@xfail_mostly(reason="NH1: on a crowded grid, a faint mode that falls to 2% can give no warning")
+@xfail_always(reason="NH1: on a crowded grid, a faint mode that falls to 2% can give no warning")
 def test_nh1_a_faint_mode_among_many_warns_within_400_s_of_its_fall(monkeypatch):
     assert any(entry.warns for entry in fall_of_the_fastest_mode(monkeypatch, 29, 3080, 3400))
 
 
-@xfail_mostly(reason="NJ3: a fall of a mode that is not the most widely seen reads as safe longer")
+@xfail_always(reason="NJ3: a fall of a mode that is not the most widely seen reads as safe longer")
 def test_nj3_a_faint_mode_does_not_read_as_safe_a_minute_after_its_fall(monkeypatch):
     assert all(entry.low < 5 for entry in fall_of_the_fastest_mode(monkeypatch, 29, 3064, 3100))
 
@@ -231,7 +231,7 @@ def test_nw9_a_slow_mode_of_6_5_percent_reads_as_over_5_after_20_minutes(seed):
     assert all(entry.low > 5 for entry in entries(record) if abs(entry.hz - 0.17) < 0.03)
 
 
-@xfail_mostly(reason="QA3: a faulty area can shrink its two readers' parts of an ambient shape")
+@xfail_always(reason="QA3: a faulty area can shrink its two readers' parts of an ambient shape")
 def test_qa3_a_faulty_partner_does_not_change_an_areas_own_amplitude():
     rng = np.random.default_rng(1)
     swing, narrow = (changing_swing(rng, 0.3, pct) for pct in (7.0, 2.0))
@@ -244,7 +244,7 @@ def test_qa3_a_faulty_partner_does_not_change_an_areas_own_amplitude():
     assert spoiled_mhz == pytest.approx(honest_mhz, rel=0.2)
 
 
-@xfail_mostly(reason="NE4: a slow mode with almost no damping can pass for a tone for minutes")
+@xfail_always(reason="NE4: a slow mode with almost no damping can pass for a tone for minutes")
 def test_ne4_a_slow_mode_that_falls_to_almost_no_damping_warns_within_seven_minutes():
     grid = traces(15, np.where(TIMES_S < 360, 8, 0.3), middle_hz=0.14)
     assert any(entry.warns for each in records(grid, 400, 790) for entry in entries(each))

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from support import modal_grid
-from support.known import xfail_mostly
+from support.known import xfail_always
 from support.stories import analyzed, two_disturbances
 
 import swingwatch
@@ -35,7 +35,7 @@ def low_damping_left_up(path):
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE1: a safe figure is still published after the damping has fallen")
+@xfail_always(reason="JE1: a safe figure is still published after the damping has fallen")
 def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
     assert not [w.age_s for w in falls.drawn_fall(104) if w.is_stale and w.age_s >= falls.SOON_S]
 
@@ -48,7 +48,7 @@ def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path, 
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE12: after a burst, honest areas can still pass for a second camp")
+@xfail_always(reason="JE12: after a burst, honest areas can still pass for a second camp")
 def test_je12_nor_is_it_when_the_burst_leaves_no_sign_in_the_votes():
     case, memory = cases.bursts(100_073), b""
     for reports in case.reports:
@@ -58,7 +58,7 @@ def test_je12_nor_is_it_when_the_burst_leaves_no_sign_in_the_votes():
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE44: a tone that fades after a fault leaves a false emergency up")
+@xfail_always(reason="JE44: a tone that fades after a fault leaves a false emergency up")
 def test_je44_no_alarm_of_low_damping_stands_two_minutes_after_a_tone_has_faded(tmp_path):
     world = three_modes(0, 200, areas=20)
     at_s = world.blow(world.draw(24, 28), world.draw(15, 60)).at_s

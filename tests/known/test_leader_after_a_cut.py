@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from support.known import xfail_always
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.cluster.local import create_local
@@ -11,9 +12,7 @@ from swingwatch.ledger.gate import Report
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, reason="LD1: a cut that the kernel hides costs 12 election timeouts"
-)
+@xfail_always(reason="LD1: a cut that the kernel hides costs 12 election timeouts")
 async def test_ld1_survivors_that_cannot_elect_reconnect_within_a_deadline(tmp_path, monkeypatch):
     async def only_the_other_follower(*_):
         return {"ledger-1": Report(phase="running")}

@@ -1,10 +1,10 @@
-import pytest
 from support.alarms import Shift
+from support.known import xfail_always
 
 from tests.gateway.alarms.test_earlier import entry, listing, present
 
 
-@pytest.mark.xfail(strict=True, reason="ZR1: an area of 0.8.0 has kept only the swing's peak")
+@xfail_always(reason="ZR1: an area of 0.8.0 has kept only the swing's peak")
 def test_zr1_a_fault_during_an_alert_makes_no_emergency_afterwards():
     shift, on_time = Shift(), []
     for windows, mhz in ((10, 9), (3, 36), (10, 9)):

@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 import pytest
-from support.known import xfail_live
+from support.known import xfail_always
 from support.ledger import append_refusals
 
 from swingwatch.ledger.chain import Unavailable
@@ -12,7 +12,7 @@ from tests.ledger.test_centres import MAIN, return_empty, two_centres
 pytestmark = pytest.mark.slow
 
 
-@xfail_live(reason="PR3: the empty first centre may have been promoted meanwhile")
+@xfail_always(reason="PR3: the empty first centre may have been promoted meanwhile")
 async def test_pr3_a_first_centre_that_returns_on_empty_disks_rejoins(tmp_path):
     async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
         head, found = await append_refusals(ledger, 5), None

@@ -1,7 +1,7 @@
 """How a swing is told beside a tone, through a fault or a gap, and in an outage."""
 
 import numpy as np
-from support.known import xfail_always, xfail_mostly
+from support.known import xfail_always
 from support.records import notice
 from support.tones import tone_mhz, words
 
@@ -12,7 +12,7 @@ from tests.events.test_one_event_each import forcing
 from tests.events.test_tracker import windows
 
 
-@xfail_mostly(reason="ZA11: its beats with the tone hide its trend")
+@xfail_always(reason="ZA11: its beats with the tone hide its trend")
 def test_za11_a_mode_that_grows_beside_a_steady_tone_is_growing_within_40_s():
     unstable = tone_mhz(lambda age_s: 3 * np.exp(0.04 * age_s), hz=0.81)
     said = words(tone_mhz(lambda _: 11, 0, 0.87) + unstable)

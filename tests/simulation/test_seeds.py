@@ -5,6 +5,7 @@ import time
 
 import msgspec
 import pytest
+from support.known import xfail_always
 
 from bench.simulation.draws import draw
 from bench.simulation.plan import Fault, Plan
@@ -16,7 +17,7 @@ from swingwatch.arrays import STEP_S
 from swingwatch.protocol.timing import latest_end
 
 pytestmark = pytest.mark.slow
-SI9 = pytest.mark.xfail(strict=True, reason="SI9: each new link makes a dark area seem to start")
+SI9 = xfail_always(reason="SI9: each new link makes a dark area seem to start")
 
 
 def storm(seed):

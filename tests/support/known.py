@@ -21,7 +21,6 @@ def is_a_verdict(error):
 xfail_always = partial(
     pytest.mark.xfail, raises=pytest.RaisesExc(AssertionError, check=is_a_verdict), strict=True
 )
-xfail_mostly = xfail_live = xfail_always
 
 
 def seeds(*passing, failing, reason):

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 from scipy.signal import lfilter
-from support.known import xfail_mostly
+from support.known import xfail_always
 from support.traces import (
     MODES_HZ,
     MODES_PCT,
@@ -85,7 +85,7 @@ def test_a_tone_in_resonance_hides_its_mode_only_while_it_lasts():
     assert np.std((votes[..., DAMPING_PCT] - MODES_PCT) / votes[..., ERROR_PCT]) < 1.4
 
 
-@xfail_mostly(reason="JE19: a faint tone that came and went sharpens a lone area's vote")
+@xfail_always(reason="JE19: a faint tone that came and went sharpens a lone area's vote")
 def test_a_faint_tone_that_came_and_went_does_not_sharpen_its_mode():
     bursts = tone(0.55, 2, 500, 800)
     votes = [vote_near(fit_trace(simple_trace(seed) + bursts), 0.55) for seed in range(10)]

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from support.known import xfail_mostly
+from support.known import xfail_always
 from support.traces import (
     TIMES_S,
     assert_finds,
@@ -23,7 +23,7 @@ from swingwatch.estimator.model import (
 )
 
 SEEDS = range(8)
-READS_HIGH = xfail_mostly(reason="OD1: a vote on a mode that has just fallen reads high")
+READS_HIGH = xfail_always(reason="OD1: a vote on a mode that has just fallen reads high")
 
 
 def reading(fit, hz=0.55):

@@ -3,7 +3,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from support.known import xfail_mostly
+from support.known import xfail_always
 from support.traces import (
     MODES_HZ,
     MODES_PCT,
@@ -56,7 +56,7 @@ def test_a_pair_parts_two_modes_that_one_area_blurs():
     assert paired[0] < alone[0] / 1.5
 
 
-READS_LOW = xfail_mostly(reason="JE5: votes read low where one load drives all modes")
+READS_LOW = xfail_always(reason="JE5: votes read low where one load drives all modes")
 
 
 @pytest.mark.parametrize("shared", [0, 0.5, pytest.param(0.9, marks=READS_LOW)])

@@ -6,7 +6,7 @@
 
 **Cause.** A member that is far behind rejoins under a new identity. The keeper took any member with a quorum as proof that it could do so, and had the third member remove it. But only the leader can bring a learner up to date, so it never got its vote back. A keeper that restarted during such a cut did the same.
 
-**Fix.** A rejoin begins only when the leader itself answers a read (`members.leads`). That is the one place that every rejoin passes. A member that restarts and cannot reach the leader goes on with its old identity if its witness confirms its disk, and otherwise waits with its vote kept.
+**Fix.** A rejoin begins only when the leader itself answers a read (`members.can_sponsor`). That is the one place that every rejoin passes. A follower will do only if the leader is the old machine that the joiner replaces. The first fix lacked that, so such a joiner waited for ever, which a test showed whenever the old machine happened to lead. A member that restarts and cannot reach the leader goes on with its old identity if its witness confirms its disk, and otherwise waits with its vote kept.
 
 The same mistake had a second form. A leader answers reads as long as a quorum answers its heartbeats, which a member that is far behind does. So with the third member gone, the one that was behind would have stopped itself, and the ledger with it. It now also needs a quorum of others that are level with the leader.
 

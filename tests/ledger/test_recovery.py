@@ -4,6 +4,7 @@ import asyncio
 import copy
 import errno
 import shutil
+from contextlib import suppress
 
 import pytest
 from support.ledger import (
@@ -21,7 +22,7 @@ from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.ledger import members
 from swingwatch.ledger.binary import find_etcd
-from swingwatch.ledger.chain import Fenced
+from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.keeper import Keeper
@@ -155,8 +156,17 @@ async def test_three_members_of_five_restart_once_both_others_are_declared_lost(
         await cluster.voting()
 
 
-async def test_a_member_that_was_replaced_does_not_eject_its_successor(cluster, ledger):
+@pytest.mark.parametrize("leader", [A, C])
+async def test_a_member_that_was_replaced_does_not_eject_its_successor(cluster, ledger, leader):
+    async def has_the_lead():
+        heir = await members.status_of(ledger.etcd, cluster.config.named(leader))
+        with suppress(Unavailable):
+            old = cluster.config.named(await cluster.leader())
+            await members.transfer_lead(ledger.etcd, old, heir.header.member_id)
+        return await cluster.leader() == leader
+
     await append_refusals(ledger, 5)
+    await eventually(has_the_lead)
     (root := cluster.root / "successor").mkdir()
     (root / "certificates").symlink_to(cluster.root / "certificates")
     context = NodeContext(root, moved(cluster.config, C), C)

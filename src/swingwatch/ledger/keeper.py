@@ -371,7 +371,8 @@ class Keeper:
         """The leader of a quorum that does without this member. A follower will not do: only the
         leader can bring a learner up to date, and so give it its vote back."""
         others = self._expected()
-        answers = await asyncio.gather(*(members.leads(self.etcd, node) for node in others))
+        asks = (members.can_sponsor(self.etcd, node, self.node) for node in others)
+        answers = await asyncio.gather(*asks)
         return next((node for node, ok in zip(others, answers, strict=True) if ok), None)
 
     async def _plan(self, reports: Mapping[str, Report]) -> StartPlan | str | None:

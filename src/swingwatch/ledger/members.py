@@ -64,10 +64,17 @@ async def has_quorum(etcd: Etcd, node: Node, timeout_s: float = PROBE_TIMEOUT_S)
     return True
 
 
-async def leads(etcd: Etcd, node: Node) -> bool:
-    """A leader that has just been cut off still says that it leads, so it must answer a read."""
-    status = await status_of(etcd, node)
-    return status is not None and status.is_leader and await has_quorum(etcd, node)
+async def can_sponsor(etcd: Etcd, node: Node, joiner: Node) -> bool:
+    """Whether it leads a quorum, or follows the very member that the joiner is to replace."""
+    if not (await has_quorum(etcd, node) and (status := await status_of(etcd, node))):
+        return False
+    if status.is_leader:
+        return True
+    with suppress(Unavailable):
+        return any(
+            m.id == status.leader and m.is_of(joiner) for m in await list_members(etcd, node)
+        )
+    return False
 
 
 async def transfer_lead(etcd: Etcd, leader: Node, member_id: int) -> None:

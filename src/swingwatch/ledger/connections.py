@@ -88,7 +88,7 @@ class Connections:
         request = partial(self._request, member, path, payload)
         attempt = Attempt(member, request, timeout_s)
         self._dialling[attempt.task] = member.name
-        attempt.task.add_done_callback(lambda done: self._dialling.pop(done, None))
+        attempt.task.add_done_callback(self._note_done)
         return attempt
 
     def is_dialling(self, member: Node) -> bool:
@@ -116,6 +116,11 @@ class Connections:
     def _request(self, member: Node, path: str, payload: bytes, **options: Any) -> Any:
         url = f"{https_url(member.host, member.port)}/{path}"
         return self._session.post(url, data=payload, server_hostname=member.name, **options)
+
+    def _note_done(self, task: asyncio.Task[bytes | Unavailable]) -> None:
+        self._dialling.pop(task, None)
+        if self.is_closed and not task.cancelled():
+            task.exception()  # closing fails a request not yet begun, and nobody may be waiting
 
     async def _note_connected(self, *_: object) -> None:
         self._dialling.pop(asyncio.current_task(), None)

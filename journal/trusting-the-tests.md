@@ -21,6 +21,10 @@ Making the peak independent of the warnings was not built. It would count a ring
 
 A test of a liar's slow batches failed once, and the cause was in the product. The limit on a batch's time raises an error from a signal, once. It happened to meet a finalizer, where Python drops errors, so that batch was read with no limit. The error is now raised again until the work ends.
 
+**A store never trimmed what had expired,** in about one run of ten under load. We guessed at a race between a replay and a trim, and then at the position of the samples in their slot. Neither was the cause. The area told the stores of its streams' ranges just after the rig's clock had jumped two days. The stores took that for a backlog and kept it, as they should. The rig now stops the areas before the jump. In 30 runs, 2 failed before and none after.
+
+**A search for lies found an error in the log.** A request to the ledger that had not begun when its connections closed failed, and nobody read its result. The product now reads it.
+
 ## The free disk
 
 Seven tests failed with under 8 GiB free. Every test, and every program that a test starts, now sees its disk as half of 200 GiB (`tests/support/roomy`). A disk that a test mounts stays as it is.

@@ -5,6 +5,7 @@ import contextlib
 import inspect
 import shutil
 import time
+from functools import partial
 
 from support import pmu
 
@@ -172,8 +173,15 @@ class Rig:
 
     async def let_expire(self):
         """Two days pass. Returns once every store has dropped or trimmed what has expired."""
+        # A range that an area told across the jump would be two days late, and kept as a backlog.
+        for name in [name for name in self.shippers if name in self._tasks]:
+            await self.stop(name)
+            await eventually(partial(self._is_unlinked, name))
         self.pass_time(48 * 3600)
         await eventually(lambda: all(map(self._has_trimmed, self.stores.values())))
+
+    def _is_unlinked(self, name):
+        return all(link.peer != name for store in self.stores.values() for link in store._links)
 
     def _has_trimmed(self, store):
         disk = store.disk

@@ -25,6 +25,10 @@ A test of a liar's slow batches failed once, and the cause was in the product. T
 
 **A search for lies found an error in the log.** A request to the ledger that had not begun when its connections closed failed, and nobody read its result. The product now reads it.
 
+**A member that was far behind kept its identity.** The test turns off the restart of a hung etcd, but it raised only one of the three limits. Under load another restarted the paused etcd in place. Waiting for the first quorum removed one, and 1 run of 8 still failed. The test now excuses the member from all three.
+
+**The scrub's pause was 43 ms short.** The pause allows for time that has passed, which included the test's own. The test now fixes that allowance.
+
 ## The free disk
 
 Seven tests failed with under 8 GiB free. Every test, and every program that a test starts, now sees its disk as half of 200 GiB (`tests/support/roomy`). A disk that a test mounts stays as it is.

@@ -1,6 +1,7 @@
 """Stores that die, lose their disks, go back in time or rot."""
 
 import asyncio
+import math
 import os
 import random
 import shutil
@@ -15,6 +16,7 @@ from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, Uncertai
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.scrub import CATCH_UP_S
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import certify_all
 from swingwatch.config import Node
@@ -321,6 +323,7 @@ async def test_a_disk_of_any_size_is_scrubbed_within_half_a_day(rig, monkeypatch
     store, waits_s = rig.stores["store-0"], []
     await rig.stop()
     store.disk.samples.usage[0] = size_bytes = round(terabytes * 1e12)
+    store.scrubber._due_s = -math.inf  # so the time that this test has taken does not count
 
     async def sleep(seconds):
         waits_s.append(seconds)
@@ -328,7 +331,7 @@ async def test_a_disk_of_any_size_is_scrubbed_within_half_a_day(rig, monkeypatch
     with monkeypatch.context() as patch:
         patch.setattr("asyncio.sleep", sleep)
         await store.scrubber._pace(size_bytes, paced=True)
-    assert waits_s == [pytest.approx(hours * 3600)]
+    assert waits_s == [pytest.approx(hours * 3600 - CATCH_UP_S)]
 
 
 async def test_new_samples_are_synced_while_a_repair_waits_for_the_disk(rig, monkeypatch):

@@ -1,6 +1,7 @@
 """The start gate, on real etcd."""
 
 import asyncio
+import math
 import mmap
 import re
 import shutil
@@ -290,10 +291,13 @@ async def test_a_member_whose_machine_shows_a_resume_goes_back_to_the_gate(
 
 async def test_a_member_that_stays_far_behind_rejoins(cluster, ledger, monkeypatch):
     """A paused etcd stands in for one whose link is too slow."""
-    monkeypatch.setattr(leadership, "WHILE_RUNNING", 1000)
     monkeypatch.setattr(far_behind, "PATIENCE_S", 1)
     before, leader = await identities(cluster, ledger), await cluster.leader()
     behind = next(name for name in (A, B, C) if name != leader)
+    watch = cluster.keepers[behind].leadership  # which would restart a hung etcd in place
+    finds_quorum, watch._quorum_at_s = watch._finds_quorum, -math.inf
+    watch._finds_quorum = lambda patience, _: finds_quorum(patience, lambda: True)
+    await eventually(lambda: asyncio.sleep(0, not watch.lacks_quorum()))
     cluster.keepers[behind].process.is_paused, paused = lambda: False, cluster.pid(behind)
     cluster.signal(behind, signal.SIGSTOP)
     head = await append_refusals(ledger, 2 * far_behind.FAR_ENTRIES, batch=1)

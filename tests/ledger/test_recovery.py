@@ -160,6 +160,8 @@ async def test_three_members_of_five_restart_once_both_others_are_declared_lost(
 async def test_a_member_that_was_replaced_does_not_eject_its_successor(cluster, ledger, leader):
     async def has_the_lead():
         heir = await members.status_of(ledger.etcd, cluster.config.named(leader))
+        if heir is None:
+            return False
         with suppress(Unavailable):
             old = cluster.config.named(await cluster.leader())
             await members.transfer_lead(ledger.etcd, old, heir.header.member_id)

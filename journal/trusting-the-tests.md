@@ -29,6 +29,8 @@ A test of a liar's slow batches failed once, and the cause was in the product. T
 
 **The scrub's pause was 43 ms short.** The pause allows for time that has passed, which included the test's own. The test now fixes that allowance.
 
+**One test still fails on a busy machine.** `test_forty_areas_that_keep_to_their_limits_cannot_keep_a_store_busy` allows 42 ms of processor time. Beside other work it took 24 to 42 ms in seven runs, and b56f6088 took 37 to 49 ms in three. The first search alone takes about 15 ms. The limit stands, so that search has to become cheaper.
+
 ## The free disk
 
 Seven tests failed with under 8 GiB free. Every test, and every program that a test starts, now sees its disk as half of 200 GiB (`tests/support/roomy`). A disk that a test mounts stays as it is.

@@ -219,6 +219,15 @@ In three runs of three losses each, on 11664c7d, the worst delays were 1.96, 1.8
 Each run had five or more windows of about 1.5 s or over, so a loss can slow more than one. We did not trace them. [An election and then a takeover](failover.md#the-two-leaders-keep-apart) would explain the first window, and restarting 400 processes on the same cores may explain the others.
 The machine was also loaded far more than without standbys: the median delay was 0.37 to 0.42 s.
 
+## With standbys, in three sites
+
+No table above has standbys, and a control room needs them. One machine cannot hold 2,000 halves, so these questions need separate machines too.
+
+4. With 1,000 areas, a standby for each in the next site, three stores and 3,000 clients, where does a window's delay go, and what do the stores cost?
+5. How soon is that cluster whole again after a site and the clients are cut off for 60 s, and after all stores and a site's areas lose power?
+
+The smallest cluster for both has the 96 cores that 1,000 areas had before, and small machines for each service, the sensors and the clients.
+
 ## Wrong guesses
 
 - We expected the areas to be the largest part, as they are on one machine. The leader's own computing is as large at 1,000 areas, and twice as large at 2,000.

@@ -1,9 +1,13 @@
 """Says where a window's time goes on a deployed cluster with simulated sensors.
 
 On each machine, run `node` in place of `swingwatch node`, and `machine` beside it. Run `listen` on
-the clients' machines. Then gather their `--marks` folders in one, and give that to `table`."""
+the clients' machines. Then gather their `--marks` folders in one, and give that to `table`.
+
+To time the recovery from a fault, also run `probe` on the operator's machine. Give `table` the
+`--span` from that fault's start to the next one's, and the time at which it `--healed`."""
 
 import argparse
+import asyncio
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +18,7 @@ import aiohttp
 import msgspec
 
 from bench.delay import audience
-from bench.phases import machine, marks, table
+from bench.phases import machine, marks, recovery, table
 from bench.phases.run import Heard, Listener, Run
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.cluster.certificates import OPERATOR
@@ -33,21 +37,28 @@ SETTLE_S, SETTLE_A_CLIENT_S = 10, 0.01  # for the clients to connect
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("action", choices=("node", "machine", "listen", "table"))
+    add("action", choices=("node", "machine", "listen", "probe", "table"))
     add("--dir", type=Path, required=True, help="the machine's bundle, or else the operator's")
     add("--marks", type=Path, required=True, metavar="FOLDER")
     add("--port", type=int, default=7409, help="at which each machine tells its clock's time")
     add("--clients", type=int, default=1000, help="they take their token from SWINGWATCH_TOKEN")
     add("--brief", action="store_true", help="they ask for the brief stream")
     add("--plain", action="store_true", help="they do not offer to take it in gzip")
-    add("--duration", type=float, default=144, metavar="S", help="to listen for")
+    add("--duration", type=float, default=144, metavar="S", help="to listen or probe for")
     add("--span", type=float, nargs=2, metavar="UNIX_S", help="of the windows in the table")
+    add("--healed", type=float, metavar="UNIX_S", help="when the fault in that span ended")
 
 
 def run(options: argparse.Namespace) -> int:
     context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
     if options.action == "table":
-        print(table.describe(Run(context, options.marks, options.span)))
+        print(table.describe(marked := Run(context, options.marks, options.span)))
+        if options.healed:
+            print(f"\n{recovery.describe(marked, options.marks, options.healed)}")
+        return 0
+    if options.action == "probe":
+        options.marks.mkdir(parents=True, exist_ok=True)
+        asyncio.run(recovery.probe(context, options.marks, options.duration))
         return 0
     return _listen(context, options) if options.action == "listen" else _node(context, options)
 

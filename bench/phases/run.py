@@ -37,6 +37,7 @@ class Listener(Struct):
 @dataclass
 class Window:
     record: Record | None = None
+    versions: int = 1
     bodies: set[bytes] = field(default_factory=set)
     clients_s: list[float] = field(default_factory=list)
     areas: list[AreaMarks] = field(default_factory=list)
@@ -61,7 +62,8 @@ class Run:
             self._add_clients(windows, listener)
         self._add_areas(windows, folder)
         self._add_leaders(windows, folder)
-        self.windows = [windows[end] for end in window_ends(self.from_s, self.until_s)]
+        self.ends = window_ends(self.from_s, self.until_s)
+        self.windows = [windows[end] for end in self.ends]
         self.readings = {
             path.parent.name: [
                 each for each in _lines(path, Reading) if self.from_s <= each.at_s <= self.until_s
@@ -79,6 +81,9 @@ class Run:
                 window = windows[end := record.window.end]
                 window.record, window.bodies = record, window.bodies | set(heard.bodies)
                 window.clients_s += [at_s + behind_s - end for at_s in heard.times_s]
+            elif record.series == "window":
+                window = windows[record.window.end]
+                window.versions = max(window.versions, record.version)
 
     def _add_areas(self, windows: dict[int, Window], folder: Path) -> None:
         for path in folder.rglob("areas.jsonl"):

@@ -54,6 +54,8 @@ def _answers(run: Run) -> str:
         f"refusals {dict(Counter(record.reason for record in records if record.reason))}\n"
         f"answered {counts['answered']} of {counts['answerable']} answerable modes; "
         f"{counts['misleading']} of {counts['published']} published modes misleading\n"
+        f"{sum(w.versions > 1 for w in run.windows)} windows were revised, "
+        f"{sum(w.versions - 1 for w in run.windows)} times in all\n"
         f"{np.mean([len(record.silent) for record in records]):.1f} areas silent; a record has "
         f"{np.median(sizes):.0f} bytes, and at most {max(sizes)}; "
         f"round trips from the clients take {' to '.join(trips_ms)} ms"

@@ -50,6 +50,9 @@ class SlotFile:
             else:
                 self.log.known_offset = last[1]
             self.close = opened.pop_all().close
+        # By area: its longest batch, which says how far back a search must begin.
+        self._longest_ms: dict[int, int] = {}
+        self._began_empty = last is None  # so that it has seen every batch come
 
     def tip(self) -> int:
         return int(self._db.execute("SELECT max(sequence) FROM batches").fetchone()[0] or 0)
@@ -81,6 +84,9 @@ class SlotFile:
         gained: Counter[int] = Counter()
         for name in absent:
             gained[name.half] += places[name][1] + ROW_COST_BYTES
+            if self._began_empty or name.area in self._longest_ms:
+                longest_ms = self._longest_ms.get(name.area, 0)
+                self._longest_ms[name.area] = max(longest_ms, name.end_ms - name.start_ms)
         with self._db:
             replaced = (_key(name) for name in new if name not in absent)
             self._db.executemany(f"DELETE FROM batches WHERE {NAMED}", replaced)
@@ -120,7 +126,7 @@ class SlotFile:
     def find(
         self, area: int, span: Span, limit: int, after: BatchName | None
     ) -> dict[BatchName, int]:
-        last = _key(after)[1:] if after else (span[0] - MAX_EXTENT_MS, 1 << 62, b"")
+        last = _key(after)[1:] if after else (span[0] - self._longest_of(area), 1 << 62, b"")
         rows = self._db.execute(
             "SELECT sequence, area, start_ms, end_ms, digest FROM batches "
             "WHERE area = ? AND start_ms < ? AND end_ms > ? "
@@ -128,6 +134,13 @@ class SlotFile:
             (area, span[1], span[0], *last, limit),
         )
         return {name: sequence for sequence, name in _numbered(rows)}
+
+    def _longest_of(self, area: int) -> int:
+        if not self._began_empty and area not in self._longest_ms:
+            query = "SELECT max(end_ms - start_ms) FROM batches WHERE area = ?"
+            longest_ms = int(self._db.execute(query, (area,)).fetchone()[0] or 0)
+            self._longest_ms[area] = min(longest_ms, MAX_EXTENT_MS)
+        return self._longest_ms.get(area, 0)
 
     def last_names(self, area: int, before_ms: int, limit: int) -> list[BatchName]:
         rows = self._db.execute(

@@ -18,6 +18,10 @@ Connections waited in order of arrival. Once that wait passed the clients' patie
 
 The first guess was that each request read the tokens' files. They are cached, and took 1% of the profile.
 
+## A crowd that resumes
+
+After a cut, the clients [stayed behind for minutes](bugs/nx1-crowd-stays-behind.md). `bench crowd` repeats that on one machine.
+
 ## Fewer bytes
 
 A client that offers gzip gets it, and a record of 20 kB then takes 9.6. Each event is packed once, as deflate blocks that refer to nothing before them, so the same bytes continue every client's stream. The record's own bytes, and so its hash, do not change.

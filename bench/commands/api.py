@@ -65,7 +65,7 @@ async def _measure(options: argparse.Namespace) -> None:
         node.port = free_port()
         terminals = [PathTerminal(area=0, terminal="line")]
         rig.config.gateway.paths = [FlowPath(name=PATH, terminals=terminals)]
-        connect = partial(open_session, *(_secure(rig) if options.tls else ()))
+        connect = partial(open_session, *(secure(rig) if options.tls else ()))
         save_config(rig.root, rig.config)
         await ledger.claim(await ledger.head())
         if past := options.days and Past(options.days, options.areas):
@@ -87,7 +87,7 @@ async def _measure(options: argparse.Namespace) -> None:
         publishing.cancel()
 
 
-def _secure(rig: LedgerRig) -> tuple[str, Path]:
+def secure(rig: LedgerRig) -> tuple[str, Path]:
     """Returns a token, and the authority to trust."""
     settings, own = rig.config.gateway, "certificates/cluster/gateway-0"
     settings.tls_certificate, settings.tls_key = f"{own}.pem", f"{own}.key"
@@ -181,7 +181,7 @@ async def _time_resume(session: aiohttp.ClientSession, url: str, records: range)
     print(f"resuming a stream: {len(records) / (time.perf_counter() - started_s):.0f} records/s")
 
 
-async def _metric(session: aiohttp.ClientSession, url: str, ending: str) -> float:
+async def metric(session: aiohttp.ClientSession, url: str, ending: str) -> float:
     families = text_string_to_metric_families((await _get(session, f"{url}/metrics")).decode())
     return next(each.samples[0].value for each in families if each.name.endswith(ending))
 
@@ -202,14 +202,14 @@ async def _time_stream(
         used_s, subscribed = sum(gateway.cpu_times()[:2]), 0.0
         while subscribed < options.clients and time.time() < from_s:
             await asyncio.sleep(0.5)
-            subscribed = await _metric(session, url, "subscribers")
+            subscribed = await metric(session, url, "subscribers")
         took = f"{time.time() - started_s:.1f} s, CPU {sum(gateway.cpu_times()[:2]) - used_s:.1f} s"
         print(f"{subscribed:.0f} clients got in: {took}", flush=True)
         await asyncio.sleep(from_s - time.time())
         gateway.cpu_percent()
         while time.time() < until_s:
             await asyncio.sleep(STEP_S - (time.time() - 1.5) % STEP_S)
-            writing_s.append(await _metric(session, url, "fan_out_seconds"))
+            writing_s.append(await metric(session, url, "fan_out_seconds"))
         cores = gateway.cpu_percent() / 100
     timed = {at: at_s for at, at_s in publisher.appended_s.items() if from_s < at_s < until_s}
     for sequence in timed:

@@ -118,7 +118,8 @@ async def test_a_client_that_connects_to_a_paused_gateway_gets_the_backlog_as_la
     await rig.start(0)
     reader, writer = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
     writer.write(b"GET /v1/stream?after=1 HTTP/1.0\r\n\r\n")
-    rig.gateways[0].feed._publish(land(rig, 30, mode()))  # before it reads the request
+    entry = land(rig, 30, mode())
+    rig.gateways[0].feed._publish(entry, entry.record())  # before it reads the request
     rig.links[0].lagging = True
     assert (await reader.readuntil(b"\nid: 2\n")).endswith(b"event: late\nid: 2\n")
     writer.close()

@@ -2,19 +2,15 @@
 
 import asyncio
 import socket
-from contextlib import AsyncExitStack, ExitStack, closing
+from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import uvloop
-from support.gateway import until
 from support.known import xfail_always
-from support.streams import collected
 
 from swingwatch.archive.copies import Copies
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
-from swingwatch.gateway.api import stream
-from swingwatch.gateway.follow import read_stream
 from swingwatch.gateway.history import looks
 from swingwatch.net.links import serve
 from swingwatch.net.stripes import Porter
@@ -26,19 +22,6 @@ def counted(monkeypatch, owner, name):
     calls, real = [], getattr(owner, name)
     monkeypatch.setattr(owner, name, lambda *given: calls.append(given) or real(*given))
     return calls
-
-
-@xfail_always(reason="NX1: each record is decoded anew for each client that is behind")
-async def test_nx1_clients_at_one_position_share_the_work_of_catching_up(rig, monkeypatch):
-    decoded = counted(monkeypatch, stream, "decode_record")
-    rig.publish(count=10)
-    await rig.start(0)
-    await rig.settled()
-    async with AsyncExitStack() as exits:
-        streams = (collected(read_stream(rig.session, rig.urls[0], 0)) for _ in range(8))
-        clients = [await exits.enter_async_context(each) for each in streams]
-        await until(lambda: all(any(event.id == 10 for event in own) for own in clients))
-    assert len(decoded) <= 2 * 10
 
 
 @xfail_always(reason="NX3: uvloop accepts one connection in each turn of its loop")

@@ -5,13 +5,13 @@ import asyncio
 import time
 import zlib
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from typing import NamedTuple
 
 MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10  # for one client
-MOST_UNSENT_BYTES_IN_ALL = 16 << 20
+MOST_UNSENT_BYTES_IN_ALL = 128 << 20  # above one write of 1,000 areas' records for each client
 NOT_PLACED = -1  # in place of a sequence, until the gateway knows where a new client begins
 LABEL_LASTS_S = 0.001  # an estimate turns late if the gateway is paused while it writes
 GZIP_HEADER = bytes.fromhex("1f8b08000000000000ff")  # RFC 1952: deflate, with no name or date
@@ -50,25 +50,31 @@ class Subscriber:
     has_time: bool = False  # a record has brought the time since the last heartbeat was due
     told_end: int = 0  # while it catches up: the newest window whose record it may have
     overdue_end: int = 0  # the last window that it alone was told is overdue
-
-    def write(self, event: bytes) -> None:
-        self.transport.write(self.framing.frame(event))
+    fell_behind: asyncio.Event = field(default_factory=asyncio.Event)  # it must catch up again
 
 
 class Subscribers:
     def __init__(self) -> None:
         self.all: dict[Subscriber, None] = {}  # in order of arrival
         self.untimed: dict[Subscriber, None] = {}  # these connected while the time was not known
-        self.catching_up = asyncio.Lock()  # those that are behind take turns
         self.dropped = 0
         self.last_fan_out_s = 0.0
 
     def publish(self, sequence: int, event: Callable[[bool], Sequence[bytes]]) -> None:
         """Skips those that are still catching up, or that another gateway took further. `event`
-        gives the whole or the brief form, and a heartbeat."""
+        gives the whole or the brief form, and a heartbeat.
+
+        A client whose link has not taken the last record catches up at its own pace. So when this
+        gateway gets a backlog from the ledger, no client's buffer overflows."""
         started_s = time.perf_counter()
-        places = None, sequence - 1
-        ready = [each for each in self._keeping_up() if each.sequence in places]
+        places, ready = (None, sequence - 1), []
+        for subscriber in self.all:
+            if subscriber.sequence in places and not subscriber.transport.is_closing():
+                if subscriber.transport.get_write_buffer_size():
+                    subscriber.sequence = sequence - 1
+                    subscriber.fell_behind.set()
+                else:
+                    ready.append(subscriber)
         _write(ready, event)
         for subscriber in ready:
             subscriber.sequence, subscriber.has_time = sequence, True
@@ -110,7 +116,7 @@ class Subscribers:
             if total <= MOST_UNSENT_BYTES_IN_ALL and unsent[subscriber] <= MOST_UNSENT_BYTES:
                 break
             total -= unsent[subscriber]
-            self.dropped += 1
+            self.dropped += not subscriber.fell_behind.is_set()  # such a one counts as it ends
             connected.remove(subscriber)
             subscriber.transport.abort()
         return connected

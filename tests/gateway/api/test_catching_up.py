@@ -3,20 +3,36 @@
 import asyncio
 import json
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, aclosing
 
 import pytest
 from support.gateway import mode, until
 from support.streams import collected, subscribed
 
+from swingwatch.gateway import backlog, subscribers
 from swingwatch.gateway.alarms.service import AlarmService
+from swingwatch.gateway.api import stream
 from swingwatch.gateway.follow import read_stream
-from swingwatch.gateway.subscribers import Subscriber
 
 
 def words_of(events, end):
     words = (each for each in events if each.name != "time")
     return [each.name for each in words if json.loads(each.data)["window"]["end"] == end]
+
+
+def before_each_slice(monkeypatch, note):
+    write = stream._write_slice
+    monkeypatch.setattr(stream, "_write_slice", lambda *given: note(given[1]) or write(*given))
+
+
+def counted(monkeypatch, owner, name):
+    calls, real = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *given: calls.append(given) or real(*given))
+    return calls
+
+
+def ids(events):
+    return [event.id for event in events if event.id]
 
 
 @pytest.mark.parametrize("starts_cut_off", [False, True])
@@ -60,7 +76,7 @@ async def test_rg2_so_is_one_that_is_let_in_just_after_the_window_has_ended(rig)
 
 
 async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monkeypatch):
-    turn, served, write = 0, set(), Subscriber.write
+    turn, served = 0, set()
 
     async def count_turns():
         nonlocal turn
@@ -68,7 +84,7 @@ async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monke
             turn += 1
             await asyncio.sleep(0)
 
-    monkeypatch.setattr(Subscriber, "write", lambda s, e: served.add((turn, s)) or write(s, e))
+    before_each_slice(monkeypatch, lambda client: served.add((turn, client)))
     rig.publish(count=20)
     rig.links[0].cut = True  # so that they all begin together
     await rig.start(0)
@@ -80,6 +96,62 @@ async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monke
         rig.links[0].cut = False
         await until(lambda: all(any(each.id == 20 for each in events) for events in clients))
     assert set(Counter(turn for turn, _ in served).values()) == {1}
+
+
+async def test_nx1_a_crowd_shares_the_work_of_catching_up(rig, monkeypatch):
+    """Its clients were cut off at different records, and ask for different forms."""
+    monkeypatch.setattr(stream, "is_loopback", lambda _: False)  # so that they get gzip
+    decoded = counted(monkeypatch, backlog, "decode_record")
+    packed = counted(monkeypatch, subscribers, "_deflated")
+    rig.publish(mode(), count=100)
+    await rig.start(0)
+    await rig.settled()
+    async with AsyncExitStack() as exits:
+        streams = (read_stream(rig.session, rig.urls[0], n, brief=n % 2) for n in range(8))
+        clients = [await exits.enter_async_context(collected(each)) for each in streams]
+        await until(lambda: all(100 in ids(events) for events in clients))
+    assert [ids(events) for events in clients] == [list(range(n + 1, 101)) for n in range(8)]
+    assert [{event.name for event in events if event.id} for events in clients[:2]] == [
+        {"late", "record"},
+        {"brief-late", "brief-record"},
+    ]
+    records = [event for (event,) in packed if b"\nid: " in event]
+    assert len(decoded) == 100 and len(records) == len(set(records)) == 199
+
+
+async def test_nx1_the_nearest_client_is_finished_first():
+    turns, served = backlog.Backlog(), []
+
+    async def catch_up(name, behind):
+        for left in range(behind, 0, -1):
+            async with turns.turn(left):
+                served.append(name)
+
+    clients = {name: asyncio.create_task(catch_up(name, n)) for name, n in (("a", 4), ("b", 2))}
+    clients |= {name: asyncio.create_task(catch_up(name, n)) for name, n in (("c", 1), ("d", 2))}
+    await asyncio.sleep(0)
+    clients.pop("c").cancel()  # it leaves while it waits
+    await asyncio.gather(*clients.values())
+    assert "".join(served) == "bbddaaaa"
+
+
+async def test_nx1_a_backlog_from_the_ledger_drops_no_client_on_a_narrow_link(rig, monkeypatch):
+    monkeypatch.setattr(stream, "UNDELIVERED_S", 600)
+    await rig.start(0)
+    feed = rig.gateways[0].feed
+    async with aclosing(read_stream(rig.session, rig.urls[0])) as events:
+        await anext(events)  # and it reads no more until the gateway has the whole backlog
+        rig.publish(mode(shape=bytes(60_000)), count=120)
+        await until(lambda: feed.sequence == 120)
+        (client,) = feed.subscribers.all
+        assert client.sequence < 120 and client.transport.get_write_buffer_size() < 100_000
+        got = []
+        while 120 not in ids(got):
+            got.append(await anext(events))
+        rig.publish(mode())
+        while 121 not in ids(got):
+            got.append(await anext(events))
+    assert ids(got) == list(range(1, 122)) and not feed.subscribers.dropped
 
 
 async def test_healthz_passes_only_once_the_points_are_valid(rig, monkeypatch):

@@ -15,7 +15,7 @@ from tests.gateway.api.test_access import use_tls
 def test_xs16_a_tls_client_that_leaves_as_it_catches_up_logs_no_error(
     tmp_path, monkeypatch, caplog
 ):
-    async def catch_up_and_leave(feed, subscriber, entries, catch_up=stream._catch_up):
+    async def catch_up_and_leave(feed, subscriber, entries, catch_up=stream._send_slice):
         await catch_up(feed, subscriber, entries)
         subscriber.transport.abort()
         await asyncio.sleep(0)  # uvloop now knows, and aiohttp does not yet
@@ -31,6 +31,6 @@ def test_xs16_a_tls_client_that_leaves_as_it_catches_up_logs_no_error(
                 rig.urls[0] = rig.urls[0].replace("http", "https")
                 await rig.get("/v1/stream?after=0", headers=headers, ssl=False)
 
-    monkeypatch.setattr(stream, "_catch_up", catch_up_and_leave)
+    monkeypatch.setattr(stream, "_send_slice", catch_up_and_leave)
     uvloop.run(asyncio.wait_for(resume(), PATIENCE_S))
     assert "pause_writing() failed" not in caplog.text

@@ -100,11 +100,12 @@ async def test_a_client_that_does_not_read_is_dropped_and_delays_nobody(rig):
     stalled.write(b"GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
     async with collected(read_stream(rig.session, rig.urls[0])) as events:
         await until(lambda: len(clients.all) == 2)
-        while not clients.dropped:
+        while not (clients.dropped or any(each.fell_behind.is_set() for each in clients.all)):
             entry = rig.publish(mode(shape=bytes(60_000)))
             await until(lambda: entry.sequence in ids(events))  # noqa: B023
             assert entry.sequence < 200
         await until(lambda: len(clients.all) == 1)
+        assert clients.dropped == 1
     stalled.close()
 
 
@@ -118,7 +119,7 @@ async def test_stalled_readers_share_one_bound(monkeypatch):
     clients.all = {
         subscribers.Subscriber(each, subscribers.Framing(False), None): None for each in transports
     }
-    clients.publish(1, lambda _: [b"event"])
+    clients.announce(b"event")
     assert [each.abort.called for each in transports] == [False, False, False, True, False]
     assert [each.write.called for each in transports] == [True, True, True, False, True]
 

@@ -14,6 +14,7 @@ from bench.archive.crowd import run_crowd
 from bench.archive.day import Day
 from bench.archive.integers import compare_integers
 from bench.archive.load import run_load
+from bench.archive.pairs import run_pairs
 from bench.archive.refill import LargeAreas, Refill
 from bench.archive.refill_designs import fetch_and_check_in_thread
 from bench.archive.repeated_backup import measure_backups
@@ -25,10 +26,11 @@ from swingwatch.archive.copies import fetch
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parts = ["load", "refill", "day", "codecs", "integers", "shares", "ranges", "backup", "engines"]
-    parser.add_argument("part", nargs="?", choices=[*parts, "crowd"], default="load")
+    parser.add_argument("part", nargs="?", choices=[*parts, "crowd", "pairs"], default="load")
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
     parser.add_argument("--pmus", type=int, help="real ones in each area, for the refill")
+    parser.add_argument("--streams", type=int, default=1, help="in each area, for the pairs")
     parser.add_argument("--minutes", type=int, default=10, help="of samples to refill")
     parser.add_argument("--design", choices=["threads", "workers"], help="another, for the refill")
     parser.add_argument("--seed", type=int, default=1)
@@ -51,6 +53,8 @@ def run(options: argparse.Namespace) -> int:
             uvloop.run(Day(folder, traffic).run())
         elif options.part == "crowd":
             run_crowd(folder, traffic, options.areas, options.seconds)
+        elif options.part == "pairs":
+            run_pairs(folder, traffic, options.areas, options.seconds, options.streams)
         elif options.part == "codecs":
             compare_codecs(options.seed)
         elif options.part == "integers":

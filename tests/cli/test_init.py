@@ -1,6 +1,7 @@
 import asyncio
 import re
 import shutil
+from contextlib import closing
 from datetime import timedelta
 from pathlib import Path
 
@@ -163,7 +164,7 @@ async def is_admitted(root, bundle, name):
     """Whether coordinator-0, on its current bundle, talks to `name` from that bundle."""
     north, greeter = bundle_of(root, "north"), Greeter()
     server = NodeContext(north, load_config(north), "coordinator-0")
-    async with await serve(server, server.node.port, Greeter(), {"area": LIMITS}):
+    with closing(await serve(server, server.node.port, Greeter(), {"area": LIMITS})):
         client = NodeContext(bundle, load_config(bundle), name)
         link = await dial(client, server.node, greeter, LIMITS)
         outcomes = [asyncio.create_task(c) for c in (greeter.greeted.wait(), link.wait_closed())]

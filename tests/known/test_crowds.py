@@ -1,48 +1,14 @@
 """Open bugs that show with a thousand areas or clients. Each test counts its cause in the small."""
 
 import asyncio
-import socket
-from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
-import uvloop
 from support.known import xfail_always
 
 from swingwatch.archive.copies import Copies
-from swingwatch.cluster.local import create_local
-from swingwatch.config import NodeContext
 from swingwatch.gateway.history import looks
-from swingwatch.net.links import serve
-from swingwatch.net.stripes import Porter
-from tests.net.test_links import Inbox
-from tests.net.test_stripes import WIDE, linked
-
-
-def counted(monkeypatch, owner, name):
-    calls, real = [], getattr(owner, name)
-    monkeypatch.setattr(owner, name, lambda *given: calls.append(given) or real(*given))
-    return calls
-
-
-@xfail_always(reason="NX3: uvloop accepts one connection in each turn of its loop")
-def test_nx3_a_store_accepts_a_crowd_in_a_few_turns(tmp_path, monkeypatch):
-    accepted = counted(monkeypatch, Porter, "__call__")
-    store = NodeContext(tmp_path, create_local(tmp_path, 2, 1), "store-0")
-
-    async def accepted_in(turns):
-        with closing(await serve(store, store.node.port, Inbox(), {"area": WIDE})):
-            with ExitStack() as crowd:
-                for _ in range(60):
-                    crowd.enter_context(
-                        socket.create_connection((store.node.host, store.node.port))
-                    )
-                for _ in range(turns):
-                    await asyncio.sleep(0)
-                count = len(accepted)
-            await asyncio.sleep(0.1)  # in which it closes its own ends
-        return count
-
-    assert uvloop.run(accepted_in(10)) == 60
+from swingwatch.net.porter import Porter
+from tests.net.test_stripes import linked
 
 
 @xfail_always(reason="NX4: the survey reads the areas one after another")

@@ -1,13 +1,12 @@
 """What a peer sends around its messages is bounded too."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
-from swingwatch.net import stripes, tcp
+from swingwatch.net import stripes
 from swingwatch.net.links import _PART
-from swingwatch.net.stripes import _ECHO, _HEADER, _PROBE, _WELCOME, PROBES_AT_ONCE, Porter
+from swingwatch.net.stripes import _ECHO, _HEADER, _PROBE, _WELCOME, PROBES_AT_ONCE
 from tests.net.test_stripes import linked
 
 MESSAGE = (1 << 20).to_bytes(4) + bytes(1 << 20)
@@ -62,21 +61,3 @@ async def test_many_small_messages_are_no_offence(tmp_path):
             assert link.send(b"") and link.send_spare(b"", stripes.Yielding.REPAIR)
         for _ in range(6000):
             await asyncio.wait_for(far.messages.get(), 30)
-
-
-async def test_a_machine_that_dials_without_end_delays_another_by_one_handshake(monkeypatch):
-    monkeypatch.setattr(stripes, "MOST_QUEUED", 50)
-    monkeypatch.setattr(tcp, "is_abandoned", lambda _: False)
-    porter, served, dropped = Porter(asyncio.Protocol, takes_stripes=False), [], []
-    for host in ["liar"] * 80 + ["honest"]:
-        transport = SimpleNamespace(
-            get_extra_info=lambda _, host=host: (host, 0),
-            pause_reading=lambda: None,
-            resume_reading=lambda: None,
-            set_protocol=lambda _, host=host: served.append(host),
-            abort=lambda host=host: dropped.append(host),
-        )
-        porter._take(transport, bytes(100))
-    while len(served) < 50:
-        await asyncio.sleep(0)
-    assert served[:2] == ["liar", "honest"] and dropped == ["liar"] * 31

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import MAX_MESSAGE_BYTES, ListSealed, SealedNames
 from swingwatch.config import NodeContext
-from swingwatch.net.stripes import QUEUED_S
+from swingwatch.net.porter import QUEUED_S
 
 STORES_S = 2.0  # for their answers, before the keeper looks at the other keepers again
 

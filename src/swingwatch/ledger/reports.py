@@ -12,6 +12,7 @@ from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.wal import MOST_LENT_BYTES, LogEnd
 from swingwatch.net.links import Limits, Link, Receiver, conversation, serve
+from swingwatch.net.porter import Porter
 
 LIMITS = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=65536)
 ASK_TIMEOUT_S = 2.0  # a question takes three round trips
@@ -47,7 +48,7 @@ async def serve_reports(
     scrub: Callable[[], None],
     witness: Callable[[str, Order], bool],
     lend: Callable[[LogEnd, int], list[bytes]],
-) -> asyncio.Server:
+) -> Porter:
     def answer(link: Link, payload: bytes) -> None:
         try:
             order = msgspec.msgpack.decode(payload, type=Order)

@@ -12,8 +12,9 @@ from typing import Any, Protocol, cast
 
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.net import tcp
+from swingwatch.net.porter import QUEUED_S, SERVICE, Porter
 from swingwatch.net.spare import Yielding
-from swingwatch.net.stripes import PIECE_BYTES, QUEUED_S, Porter, Stripes
+from swingwatch.net.stripes import PIECE_BYTES, Stripes
 from swingwatch.net.tls import RECORD_BYTES, Session, tls_context
 
 log = logging.getLogger(__name__)
@@ -28,9 +29,6 @@ MESSAGE_COST_BYTES = 256  # so that a flood of tiny messages runs out of allowan
 WRAPPING_BYTES, WRAPPING_SHARE, WRAPPING_SLACK_BYTES = 128, 1 / 32, 1 << 16
 PIECE_COST_BYTES = 22  # as much as a record adds
 DIAL_TIMEOUT_S = 5.0
-# Links that wait for their handshake, which takes 5 ms. With more, each would have given up
-# before its turn, and none would ever open. TCP makes the rest try again.
-BACKLOG = 256
 REDIAL_S = (0.1, 1.0)
 DEAD_PEER_S = 3
 LONG_S = 0.005  # a round trip from which a link counts as long, even within a site
@@ -341,7 +339,7 @@ async def serve(
     only: Collection[str] = (),
     keeps: Keeps | None = None,
     takes_stripes: bool = False,
-) -> asyncio.Server:
+) -> Porter:
     """Accepts the listed roles only, and `only` these nodes if any are named.
 
     Commands have the role `operator`.
@@ -353,16 +351,9 @@ async def serve(
     def new_link() -> Link:
         return Link(gate, handler, Session(tls, None))
 
-    porter, host = Porter(new_link, takes_stripes), context.node.host
-    server = await asyncio.get_running_loop().create_server(
-        porter, host, port, backlog=BACKLOG, start_serving=False
-    )
-    try:
-        await server.start_serving()
-    except BaseException:  # asyncio would go on listening for a task that is cancelled here
-        server.close()
-        raise
-    return server
+    porter = Porter(new_link, takes_stripes)
+    await porter.open(context.node.host, port)
+    return porter
 
 
 async def dial(
@@ -379,6 +370,8 @@ async def dial(
     """
     gate = Gate(context, {node.acts_as: limits}, {node.name})
     tls = tls_context(context.credentials(), server=False)
+    if context.name == "operator" or context.node.acts_as != "area":
+        tls.set_alpn_protocols([SERVICE])
     is_queued, loop = node.role == "store", asyncio.get_running_loop()
     link = Link(gate, handler, Session(tls, node.name), is_queued)
     try:

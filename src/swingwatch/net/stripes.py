@@ -25,10 +25,6 @@ PROBE_S = 0.05  # between probes of the network's queue, while samples are sent
 # Probes and their echoes: in a second, which is twice what a peer sends, and after a long pause.
 PROBES_PER_S, PROBES_AT_ONCE = 4 / PROBE_S, 4096
 JOIN_S = 5.0
-QUEUED_S = 60.0  # for which a client waits for its turn to shake hands
-MOST_QUEUED = 8192
-GREETING_BYTES = 8 << 10  # more than a client sends before it is answered
-TURN_S = (0.01, 0.25)  # the least and the most for handshakes, between two looks at the open links
 STALLED_S = 10  # a further stripe may be silent for this long. The first notices a dead peer sooner
 
 # A stripe begins with one of these, and with its stream's random name. TLS begins with neither.
@@ -92,7 +88,7 @@ class Stripes(asyncio.Transport):
     async def _join(self) -> None:
         """It carries nothing until the other side has welcomed it, so a failure costs nothing."""
         host, port, *_ = self.get_extra_info("peername")
-        opening = Opening(_HEADER.size, self.add)
+        opening = Opening(lambda data: len(data) >= _HEADER.size, self.add)
         with suppress(OSError):
             async with asyncio.timeout(JOIN_S):
                 loop = asyncio.get_running_loop()
@@ -310,8 +306,12 @@ class _Stripe(asyncio.Protocol):
 class Opening(asyncio.Protocol):
     """Hands a connection on once its first bytes have come, or closes it if they do not."""
 
-    def __init__(self, size: int, hand_on: Callable[[asyncio.Transport, bytes], None]) -> None:
-        self._size, self._hand_on, self._data = size, hand_on, b""
+    def __init__(
+        self,
+        is_enough: Callable[[bytes], bool],
+        hand_on: Callable[[asyncio.Transport, bytes], None],
+    ) -> None:
+        self._is_enough, self._hand_on, self._data = is_enough, hand_on, b""
         self.ended = asyncio.Event()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -320,80 +320,10 @@ class Opening(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._data += data
-        if len(self._data) >= self._size:
+        if self._is_enough(self._data):
             self.connection_lost(None)
             self._hand_on(self._transport, self._data)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._impatience.cancel()
         self.ended.set()
-
-
-class Porter:
-    """Lets in a port's plain connections and, if it `takes_stripes`, its stripes.
-
-    Handshakes wait in line, and take at most half of the time. If a crowd's were all begun at once,
-    each would time out before its second step, and then begin again: journal/crowded-stores.md.
-    Nobody has proved a name yet, so the machines that dial take turns.
-    """
-
-    def __init__(self, new_protocol: Callable[[], asyncio.Protocol], takes_stripes: bool) -> None:
-        self._new_protocol, self._takes_stripes = new_protocol, takes_stripes
-        self._streams: dict[bytes, Stripes] = {}
-        # By host, in the order of their turns. Each connection has the time of its coming.
-        self._lines: dict[str, deque[tuple[float, asyncio.Transport, bytes]]] = {}
-        self._queued = 0
-
-    def __call__(self) -> asyncio.Protocol:
-        return Opening(len(FIRST) + NAME_BYTES, self._take)
-
-    def _take(self, transport: asyncio.Transport, data: bytes) -> None:
-        if data.startswith(FURTHER):
-            return self._direct(transport, data)
-        if len(data) > GREETING_BYTES:
-            return transport.abort()
-        transport.pause_reading()
-        if not self._queued:
-            asyncio.get_running_loop().call_soon(self._serve_line, time.monotonic())
-        host = (transport.get_extra_info("peername") or [""])[0]
-        self._lines.setdefault(host, deque()).append((time.monotonic(), transport, data))
-        if self._queued < MOST_QUEUED:
-            self._queued += 1
-            return None
-        longest = self._lines[host := max(self._lines, key=lambda each: len(self._lines[each]))]
-        longest.pop()[1].abort()
-        if not longest:
-            del self._lines[host]
-        return None
-
-    def _serve_line(self, since_s: float) -> None:
-        now_s = time.monotonic()
-        until_s = now_s + min(max(now_s - since_s, TURN_S[0]), TURN_S[1])
-        try:
-            while self._queued and time.monotonic() < until_s:
-                line = self._lines.pop(host := next(iter(self._lines)))
-                came_s, transport, data = line.popleft()
-                self._queued -= 1
-                if line:
-                    self._lines[host] = line
-                if now_s - came_s > QUEUED_S or tcp.is_abandoned(transport):
-                    transport.abort()
-                else:
-                    transport.resume_reading()
-                    self._direct(transport, data)
-        finally:
-            if self._queued:
-                asyncio.get_running_loop().call_soon(self._serve_line, time.monotonic())
-
-    def _direct(self, transport: asyncio.Transport, data: bytes) -> None:
-        kind, name, rest = data[:1], data[1 : 1 + NAME_BYTES], data[1 + NAME_BYTES :]
-        if self._takes_stripes and kind == FIRST and name not in self._streams:
-            stripes = self._streams[name] = Stripes(self._new_protocol(), name)
-            stripes.on_close = lambda: self._streams.pop(name)
-            stripes.add(transport, rest)
-        elif kind == FURTHER and name in self._streams:
-            self._streams[name].add(transport, rest)
-        else:
-            transport.set_protocol(protocol := self._new_protocol())
-            protocol.connection_made(transport)
-            protocol.data_received(data)

@@ -13,13 +13,14 @@ import socket
 import ssl
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import closing, suppress
 from typing import cast
 
 from aiohttp import web
 
 from swingwatch.gateway.delivery import STALLED_S, drop_if_undelivered
 from swingwatch.gateway.subscribers import MOST_SUBSCRIBERS
+from swingwatch.net.listener import listen
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +33,6 @@ SAFE_S = 2.0  # a stranger that is this new is not put out, so a crowd of good c
 MOST_REQUEST_BYTES = 32 << 10
 PIECE_BYTES = 32 << 10
 MOST_HELD_BYTES = 128 << 20  # of all the long answers that wait for their readers
-BACKLOG = 4096
 ACCEPTED_AT_ONCE = 32  # in one turn of the event loop, so that a crowd gets in while turns are slow
 PLACED_AT_ONCE = 8  # likewise. A record may have to wait for their handshakes
 RETRY_S = 0.05
@@ -129,46 +129,24 @@ class Connections:
         tls: ssl.SSLContext | None,
     ) -> None:
         """It accepts by itself, as a server of asyncio shows no connection before its handshake."""
-        loop = asyncio.get_running_loop()
-        found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        with ExitStack() as exits:
-            listeners = [
-                exits.enter_context(socket.create_server(address, family=family, backlog=BACKLOG))
-                for family, address in {(each[0], each[4]) for each in found}
-            ]
-            log.info("serving %s://%s:%d", "https" if tls else "http", host, port)
-            async with asyncio.TaskGroup() as tasks:
+        tasks = asyncio.TaskGroup()
 
-                def keep(accepted: socket.socket, peer: str) -> None:
-                    tasks.create_task(self._keep(accepted, peer, protocol(), tls))
+        def take(accepted: socket.socket, peer: str) -> None:
+            if len(self._open) >= self._most:
+                if not self._strangers.count:
+                    return accepted.close()
+                self._set_deadline(next(iter(self._strangers.most_crowded())), 0)
+            tasks.create_task(self._keep(accepted, peer, protocol(), tls))
+            return None
 
-                tasks.create_task(self._keep_placing())
-                for listener in listeners:
-                    tasks.create_task(self._accept(listener, keep))
+        def room() -> int:
+            return min(self._most - len(self._open), ACCEPTED_AT_ONCE)
 
-    async def _accept(
-        self, listener: socket.socket, keep: Callable[[socket.socket, str], None]
-    ) -> None:
-        listener.setblocking(False)
-        while True:
-            await _readable(listener)
-            room = self._most - len(self._open)
-            try:
-                for _ in range(max(1, min(room, ACCEPTED_AT_ONCE))):
-                    accepted, (peer, *_) = listener.accept()
-                    accepted.setblocking(False)
-                    if room > 0:
-                        keep(accepted, peer)
-                    elif self._strangers.count:
-                        self._set_deadline(next(iter(self._strangers.most_crowded())), 0)
-                        keep(accepted, peer)
-                    else:
-                        accepted.close()
-            except BlockingIOError:
-                continue
-            except OSError as error:  # such as a lack of descriptors
-                log.warning("cannot accept a client: %s", error)
-                await asyncio.sleep(1)
+        listener = await listen(host, port, take, room)
+        log.info("serving %s://%s:%d", "https" if tls else "http", host, port)
+        async with tasks:
+            with closing(listener):
+                await self._keep_placing()
 
     def trust(self, request: web.Request) -> None:
         if connection := self._open.get(request.protocol):
@@ -243,7 +221,6 @@ class Connections:
             with suppress(OSError):  # its time has run out, or its handshake has failed
                 async with connection.deadline:
                     self._strangers.add(connection)
-                    accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
                     await _readable(accepted)
                     self._waiting.add(connection)
                     self._has_waiting.set()

@@ -43,9 +43,8 @@ async def rig(tmp_path, monkeypatch):
         async with Archive(rig.context("operator")) as rig.archive:
             rig.start()
             await rig.settled()
-            await eventually(
-                lambda: not any(s.repairer.is_catching_up for s in rig.stores.values())
-            )
+            repairers = [store.repairer for store in rig.stores.values()]
+            await eventually(lambda: all(len(each.caught_up_with) == 3 for each in repairers))
             yield rig
 
 

@@ -1,15 +1,22 @@
 """Shares the tests among worker processes, so that real clusters do not starve each other."""
 
 import ctypes
+import gc
+import inspect
 import itertools
 import os
 import runpy
 import shutil
 import subprocess
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
+from support.stalls import CLOCKS
+
+# isort: split
+# Only now, so that the product binds those clocks.
 from support.site import Site
 
 # Before any test imports numpy: the package limits BLAS to one thread, and on a busy machine
@@ -31,12 +38,27 @@ CLUSTER_TESTS = (
 )
 
 
+class EarlyFailures:
+    """A long run shows each failure as it comes, and again at its end."""
+
+    def __init__(self, config):
+        self._config = config
+
+    @pytest.hookimpl(trylast=True)
+    def pytest_runtest_logreport(self, report):
+        if report.failed:
+            terminal = self._config.pluginmanager.get_plugin("terminalreporter")
+            terminal.write(f"\nFAILED {report.nodeid}\n{report.longreprtext}\n", flush=True)
+
+
 def pytest_configure(config):
     roomy = Path(__file__).parent / "support/roomy"
     os.environ["ROOMY_DEVICE"] = str(Path(tempfile.gettempdir()).stat().st_dev)
     paths = str(roomy), os.environ.get("PYTHONPATH")
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     runpy.run_path(roomy / "sitecustomize.py")
+    if config.getoption("numprocesses", None):
+        config.pluginmanager.register(EarlyFailures(config))
 
 
 def pytest_xdist_auto_num_workers(config):
@@ -53,10 +75,26 @@ def pytest_collection_modifyitems(items):
     items.sort(key=rank)
     for item in items:
         starts_cluster = rank(item) < len(CLUSTER_TESTS)
-        group = f"cluster-{rank(item) % LANES}" if starts_cluster else item.path.stem
-        if item.get_closest_marker("slow"):
+        if not item.get_closest_marker("slow"):
+            group = f"cluster-{rank(item) % LANES}" if starts_cluster else item.path.stem
+        elif starts_cluster:
             group = f"slow-{next(slow_tests) % LANES}"
+        else:
+            continue  # it goes to the next worker that is free
         item.add_marker(pytest.mark.xdist_group(group))
+
+
+def pytest_collection_finish():
+    gc.freeze()  # or each full collection would stop a test to look through all the others
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item):
+    """A cluster of real processes keeps the real time, so its test must too."""
+    is_real = "site" in item.fixturenames or item.get_closest_marker("real_time")
+    is_shielded = inspect.iscoroutinefunction(item.obj) and not is_real
+    with CLOCKS.without_stalls() if is_shielded else nullcontext():
+        return (yield)
 
 
 @pytest.fixture

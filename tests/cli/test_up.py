@@ -48,7 +48,7 @@ def test_it_leaves_nothing_when_killed_and_resumes_with_its_records(tmp_path):
         body = fetch(f"{first.urls[0]}/v1/windows/latest")
         wait_until(lambda: "area-1 ended" in first.errors.read_text())
         # Two members are enough for a record, so the third may still be joining.
-        wait_until(lambda: all_members_vote(root), 60)
+        wait_until(lambda: all_members_vote(root))
         processes = psutil.Process(first.process.pid).children(recursive=True)
         assert sum(p.name().startswith("etcd") for p in processes if not is_gone(p)) == 3
         psutil.Process(first.pid("ledger-0")).suspend()

@@ -7,7 +7,7 @@ import tomllib
 
 import pytest
 from support.manual import examples
-from support.site import API_PORT, FIRST_PORT, fetch, within
+from support.site import API_PORT, FIRST_PORT, fetch, patiently, within
 
 pytestmark = pytest.mark.slow
 
@@ -54,7 +54,7 @@ def lose(site, centre):
     """Gives a check that the other centre has all that this one had shown, and goes on."""
     other = "backup" if centre == "main" else "main"
     records = site.records(f"{centre}-1")
-    from_s, _ = within(10, lambda: get(site, centre, "areas/0/acknowledged"))["ranges"][-1]
+    from_s, _ = patiently(lambda: get(site, centre, "areas/0/acknowledged"))["ranges"][-1]
     site.stop(f"{centre}-1", f"{centre}-2", how=signal.SIGKILL)
 
     def check():

@@ -13,7 +13,7 @@ from contextlib import contextmanager
 import pytest
 from support.concentrator import RATE, Concentrator
 from support.manual import examples
-from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, backdated, fetch, within
+from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, backdated, fetch, patiently, within
 
 from swingwatch.cluster.presence import holder
 
@@ -78,7 +78,7 @@ class Utility(Site):
         return {(path.stem, holder(path.parents[1], path.stem)) for path in locks}
 
     def get(self, path):
-        return within(20, lambda: fetch(f"http://{self.host('a')}:{API_PORT}/v1/{path}"))
+        return patiently(lambda: fetch(f"http://{self.host('a')}:{API_PORT}/v1/{path}"))
 
     def sensors(self):
         return {a["area"]: (a["usable_sensors"], a["sensors"]) for a in self.get("areas")["areas"]}
@@ -127,7 +127,7 @@ def test_ad59_a_limit_a_new_pmu_and_a_map_restart_nothing_and_lose_nothing(utili
             source.pmus += 1
         utility.stations[0].append(15)
         assert utility.change() == set()
-        assert within(30, lambda: utility.sensors()[0] == (3, 3))
+        assert patiently(lambda: utility.sensors()[0] == (3, 3))
         (utility.folder / "map.csv").write_text("channel,scale\n*/I1,-2\n")
         utility.stream_keys = ', map = "map.csv"'
         assert utility.change() == set()
@@ -223,7 +223,7 @@ def test_a_half_copied_bundle_changes_nothing_even_across_a_restart(utility):
     utility.init("--renew")
     shutil.copy(utility.root / "bundles" / "b" / "cluster.json", utility.folder / "b")
     utility.install("a")
-    assert within(10, lambda: "the new bundle is refused" in utility.printed("b"))
+    assert patiently(lambda: "the new bundle is refused" in utility.printed("b"))
     utility.stop("b")
     utility.start("b")
     assert utility.wait() is None
@@ -259,9 +259,9 @@ def test_one_server_takes_a_changed_file_while_it_runs(utility):
     (file := utility.folder / "site.toml").write_text(utility.areas_text(placed=False))
     utility.root = utility.folder / "swingwatch-data" / "site"
     utility.up("--streams", file)
-    assert within(60, lambda: len((utility.latest() or {}).get("contributing", ())) == 6)
+    assert patiently(lambda: len((utility.latest() or {}).get("contributing", ())) == 6)
     pid, utility.stations[6] = holder(utility.root, "area-0"), [13, 14]
     file.write_text(utility.areas_text(placed=False))
     utility.as_written("On one server")
-    assert within(60, lambda: len((utility.latest() or {}).get("contributing", ())) == 7)
+    assert patiently(lambda: len((utility.latest() or {}).get("contributing", ())) == 7)
     assert holder(utility.root, "area-0") == pid

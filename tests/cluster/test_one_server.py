@@ -12,7 +12,8 @@ from signal import SIGKILL
 
 import psutil
 import pytest
-from support.site import backdated, within
+from support.site import backdated, patiently, within
+from support.waiting import PROGRAM_PATIENCE_S
 
 from swingwatch.cluster.presence import holder
 from swingwatch.estimator.area.ambient.history import History
@@ -36,8 +37,8 @@ CTRL_S, CTRL_Q = b"\x13", b"\x11"
 def test_op24_commands_on_a_restored_folder_fail_while_none_of_its_nodes_runs(site):
     backup, copy, out = (site.folder / name for name in ("backup", "copy", "a.c37"))
     site.up("--areas", 4)
-    assert within(60, site.latest)
-    site.must("status", "--dir", site.root, "--wait", 60)
+    assert patiently(site.latest)
+    site.must("status", "--dir", site.root, "--wait", PROGRAM_PATIENCE_S)
     site.must("backup", "--dir", site.root, "--to", backup, "--held-only")
     site.must("restore", backup, "--dir", copy, "--accept-loss")
     replay = ["replay", "--area", 0, "--from", 0, "--to", time.time(), "--out", out]
@@ -45,13 +46,13 @@ def test_op24_commands_on_a_restored_folder_fail_while_none_of_its_nodes_runs(si
     assert [words[0] for words in commands if site.command(*words, "--dir", copy)[0] == 0] == []
     (log := site.folder / "copy.out").touch()
     site.spawn("copy", "up", "--dir", copy, "--port", free_port())
-    assert within(30, lambda: holder(copy, "coordinator-0")), log.read_text()
-    site.must("status", "--dir", copy, "--wait", 60)
+    assert patiently(lambda: holder(copy, "coordinator-0")), log.read_text()
+    site.must("status", "--dir", copy, "--wait", PROGRAM_PATIENCE_S)
 
 
 def test_op24_a_plain_copy_of_a_running_folder_is_not_answered_for(site):
     site.up("--areas", 4)
-    assert within(60, site.latest)
+    assert patiently(site.latest)
     shutil.copytree(site.root, copy := site.folder / "copy", ignore=shutil.ignore_patterns("data"))
     status, said = site.command("audit", "--dir", copy)
     assert status and "a copy of it" in said
@@ -61,11 +62,11 @@ def test_ss5_a_dead_node_is_restarted_while_the_terminal_is_held(site):
     keyboard, terminal = os.openpty()
     try:
         site.up("--areas", 4, stdin=terminal, stdout=terminal, stderr=terminal)
-        assert within(60, site.latest)
+        assert patiently(site.latest)
         os.write(keyboard, CTRL_S)
         time.sleep(1)
         os.kill(killed := holder(site.root, "coordinator-0"), SIGKILL)
-        assert within(15, lambda: holder(site.root, "coordinator-0") not in (None, killed))
+        assert patiently(lambda: holder(site.root, "coordinator-0") not in (None, killed))
     finally:
         os.write(keyboard, CTRL_Q)
         site.stop("up")
@@ -76,7 +77,7 @@ def test_ss5_a_dead_node_is_restarted_while_the_terminal_is_held(site):
 def test_ss5_the_monitor_goes_on_when_the_disk_for_its_output_is_full(site):
     with Path("/dev/full").open("w") as full:
         site.up("--areas", 4, stdout=full)
-    assert within(90, lambda: site.ended() or (site.latest() or {}).get("modes"))
+    assert patiently(lambda: site.ended() or (site.latest() or {}).get("modes"))
     assert not within(5, site.ended), site.printed("up")[-300:]
 
 
@@ -87,7 +88,7 @@ def test_ss6_a_folder_that_is_two_years_old_works(site):
     subprocess.run([sys.executable, "-c", as_before, site.root], check=True)
     assert first_expiry(site.root).timestamp() < time.time()
     site.up()
-    assert within(60, site.latest), site.printed("up")[-300:]
+    assert patiently(site.latest), site.printed("up")[-300:]
     assert first_expiry(site.root).timestamp() > time.time() + 15 * 365 * 86400
 
 
@@ -102,21 +103,21 @@ def test_cl12_a_receiver_that_is_allowed_gets_frames(ip, site):
             link.sendall(encode_command(1, Command.START))
             return link.recv(4096)
 
-    assert within(60, gets_frames)
-    assert within(30, lambda: all("0.0.0.0" in site.log(site.root, f"gateway-{n}") for n in "01"))
+    assert patiently(gets_frames)
+    assert patiently(lambda: all("0.0.0.0" in site.log(site.root, f"gateway-{n}") for n in "01"))
     other = "--dir", site.folder / "other", "--port", free_port(), "--duration", 0
     assert "another cluster serves" in site.command("up", "--streams", streams, *other)[1]
 
 
 def test_ss5_the_monitor_outlasts_the_process_that_prints(site):
     site.up("--areas", 4)
-    assert within(60, site.latest)
+    assert patiently(site.latest)
     children = psutil.Process(site.running["up"].pid).children()
     (display,) = [each for each in children if os.getpgid(each.pid) == os.getpgid(0)]
     display.kill()
-    assert within(15, lambda: "the display ended" in site.printed("up"))
+    assert patiently(lambda: "the display ended" in site.printed("up"))
     shown = len(site.printed("up"))
-    assert within(30, lambda: len(site.printed("up")) > shown) and not site.ended()
+    assert patiently(lambda: len(site.printed("up")) > shown) and not site.ended()
 
 
 def test_op27_a_recording_gets_no_ambient_history_from_the_grid_that_ran_before(site):
@@ -126,11 +127,11 @@ def test_op27_a_recording_gets_no_ambient_history_from_the_grid_that_ran_before(
         return {number for number in history.numbers(newest) if number in history}
 
     site.up("--areas", 12)
-    assert within(90, lambda: len(pieces()) >= 3)
+    assert patiently(lambda: len(pieces()) >= 3)
     site.stop("up")
     of_the_other_grid = pieces()
     site.up("--play", RECORDING)
-    assert within(60, lambda: pieces() - of_the_other_grid)
+    assert patiently(lambda: pieces() - of_the_other_grid)
     assert min(of_the_other_grid) + 1 not in pieces()
 
 

@@ -7,7 +7,7 @@ import threading
 import time
 
 import pytest
-from support.site import within
+from support.site import patiently, within
 
 from swingwatch.cluster.presence import holder
 from swingwatch.cluster.supervisor import FEWEST_FOR_A_FORK_SERVER
@@ -27,7 +27,7 @@ main()
 
 def complains(site, words, *options):
     """A cluster that is starting has other complaints first."""
-    return within(120, lambda: words in (site.wait(0, *options) or ""))
+    return patiently(lambda: words in (site.wait(0, *options) or ""))
 
 
 def add_area_6(site, standby, *sources):
@@ -57,7 +57,7 @@ def test_bk3_an_area_stops_on_the_large_machine_that_it_has_left(site):
     site.placed = dict.fromkeys(range(100, 100 + FEWEST_FOR_A_FORK_SERVER), "a")
     site.init()
     site.restart("a")
-    before = within(60, runs)
+    before = patiently(runs)
     site.placed[100] = "b"
     site.init()
     site.install("a")
@@ -86,7 +86,7 @@ def test_ta4_xo2_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):
     utility.install("operator")
     assert complains(utility, "lacks version 2: `status` on new", "--not-yet", *"abc")
     utility.restart("new")
-    assert within(20, lambda: holder(utility.folder / "new", "standby-6"))
+    assert patiently(lambda: holder(utility.folder / "new", "standby-6"))
     time.sleep(3)  # for it to dial, or the wait might see only the old process
     assert utility.wait(30, "--not-yet", *"abc") is None
 
@@ -97,7 +97,7 @@ def test_ta2_the_wait_fails_while_a_standby_lacks_one_of_its_streams(utility):  
     utility.init()
     utility.install()
     utility.start(*"abc")
-    assert within(60, lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
+    assert patiently(lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
     utility.sources[1]._talk = lambda link, _: link.close()  # it takes no further client
     utility.start("west")
     assert utility.wait(90, "--without", 6) is None

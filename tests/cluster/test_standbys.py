@@ -7,7 +7,7 @@ import time
 
 import pytest
 from support.manual import examples
-from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, fetch, within
+from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, fetch, patiently
 
 from swingwatch.config import load_config
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, kind_of
@@ -100,7 +100,7 @@ def test_ad59_patching_every_machine_loses_no_sample_and_no_vote(site):
     assert site.wait(120) is None
     to_s = int(time.time())
     for area in load_config(site.root).area_ids():
-        [(first_s, _)] = within(30, lambda area=area: ranges_past(area, to_s))
+        [(first_s, _)] = patiently(lambda area=area: ranges_past(area, to_s))
         assert first_s < from_s
     records = site.records()
     firsts = [records[end, 1] for end in range(from_s // 2 * 2, to_s - 4, 2)]

@@ -54,7 +54,7 @@ def test_the_console_plots_damping_against_flow(cluster, modes, browser):
 
 
 def test_the_daily_report_has_the_modes_events_alarms_and_pmus(cluster, modes, tmp_path):
-    wait_until(lambda: get(cluster, "alarms/log")["events"], 120)
+    wait_until(lambda: get(cluster, "alarms/log")["events"])
     hours = 12 - datetime.now(UTC).hour  # so that the day does not end during the test
     day, zone, out = f"{datetime.now(UTC):%F}", f"UTC{hours:+03}:00", tmp_path / "day.html"
     dispatch(

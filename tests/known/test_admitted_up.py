@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 from support.known import xfail_always
-from support.site import fetch, within
+from support.site import fetch, patiently, within
 from support.starving import paused, starved
 
 from bench.commands.slow_disks import slow_syncs
@@ -25,13 +25,13 @@ def api(site, path):
 
 def started(site, *options):
     site.up("--areas", len(AREAS), *options)
-    assert within(40, lambda: (site.latest() or {}).get("contributing"))
+    assert patiently(lambda: (site.latest() or {}).get("contributing"))
 
 
 def records(site, from_s=0, to_s=None):
     """In the ledger's order, so a window's highest version comes last."""
     path = f"windows?from={from_s:.0f}&to={to_s or time.time():.0f}&limit=500"
-    return within(10, lambda: api(site, path))["records"]
+    return patiently(lambda: api(site, path))["records"]
 
 
 @xfail_always(reason="AD5: a starved gateway says overdue after more than 4 s")
@@ -80,9 +80,9 @@ def test_ad59_a_restart_of_the_service_leaves_no_gap_in_its_samples(site):
         return ranges and ranges[-1][1] > time_s and ranges
 
     started(site)
-    before = within(20, lambda: ranges_past(0))
+    before = patiently(lambda: ranges_past(0))
     site.stop("up")
     site.up("--areas", len(AREAS))
     restarted_s = time.time()
-    after = within(40, lambda: ranges_past(restarted_s + 8))
+    after = patiently(lambda: ranges_past(restarted_s + 8))
     assert len(after) == len(before), after

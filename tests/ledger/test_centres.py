@@ -34,6 +34,7 @@ from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.first_centre import may_go_unfenced
 from swingwatch.ledger.gate import Report
+from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.members import has_quorum
 from swingwatch.ledger.reports import Order, ask_keeper
 from swingwatch.nodes.store_marks import Marks
@@ -93,8 +94,10 @@ async def test_a_gateway_shows_no_record_that_only_one_centre_and_the_witness_ha
     tmp_path, monkeypatch
 ):
     monkeypatch.setattr("swingwatch.ledger.centres.AWAY_S", 60)
-    for patience in ("AFTER_A_CUT", "WHILE_RUNNING"):  # or the keepers restart the paused members
-        monkeypatch.setattr(f"swingwatch.ledger.leadership.{patience}", 1000)
+    finds_quorum = Leadership._finds_quorum  # with no excuse, keepers restart paused members
+    monkeypatch.setattr(
+        Leadership, "_finds_quorum", lambda own, most, _: finds_quorum(own, most, lambda: True)
+    )
     async with (
         two_centres(tmp_path, witness=True) as cluster,
         cluster.client() as writer,

@@ -10,7 +10,7 @@ from signal import SIGKILL
 
 import psutil
 import pytest
-from support.site import fetch, within
+from support.site import fetch, patiently, within
 
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.cluster.presence import holder
@@ -21,11 +21,11 @@ pytestmark = pytest.mark.slow
 def test_a_window_and_version_keep_their_content_after_a_restore(site):
     def started():
         site.up("--areas", 4)
-        assert within(60, lambda: (site.latest() or {}).get("contributing"))
+        assert patiently(lambda: (site.latest() or {}).get("contributing"))
 
     def records():
         url = f"http://127.0.0.1:{site.port}/v1/windows?from=0&to={time.time():.0f}&limit=500"
-        found = within(10, lambda: fetch(url))["records"]
+        found = patiently(lambda: fetch(url))["records"]
         return {(each["window"]["end"], each["version"]): each for each in found}
 
     started()
@@ -72,7 +72,7 @@ def test_the_manuals_steps_grow_the_ledger_to_five(site):
 def test_up_works_under_a_cap_on_the_address_space_or_says_why_not(site, limit_gib):
     cap = partial(resource.setrlimit, resource.RLIMIT_AS, [limit_gib << 30] * 2)
     site.up("--areas", 4, preexec_fn=cap)
-    within(60, lambda: site.latest() or site.ended())
+    patiently(lambda: site.latest() or site.ended())
     assert site.latest() if limit_gib == 8 else "ulimit -v" in site.printed("up")
 
 

@@ -11,7 +11,8 @@ import numpy as np
 import psutil
 import pytest
 from support.pmu import Device, configuration, frames
-from support.site import fetch, within
+from support.site import fetch, patiently, within
+from support.waiting import PROGRAM_PATIENCE_S
 
 from swingwatch.cluster.presence import holder
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, kind_of, second_of
@@ -70,7 +71,9 @@ async def grid(request, site):
         stack.callback(asyncio.create_task(grid.send()).cancel)
         site.up("--streams", streams)
         stack.push_async_callback(asyncio.to_thread, site.stop, "up")
-        assert await grid.sees(60, lambda: grid.api("windows/latest").get("reason") == "quiet")
+        assert await grid.sees(
+            PROGRAM_PATIENCE_S, lambda: grid.api("windows/latest").get("reason") == "quiet"
+        )
         yield grid
 
 
@@ -107,7 +110,7 @@ async def test_frames_that_a_killed_process_had_not_read_are_stored(grid, node):
     await asyncio.sleep((1.5 - time.time()) % 2)
     os.kill(holder(grid.site.root, node), SIGKILL)
     second, out = int(time.time()), grid.site.folder / "out.c37"
-    assert await grid.sees(40, lambda: ranges()[-1][1] > second + 8)
+    assert await grid.sees(PROGRAM_PATIENCE_S, lambda: ranges()[-1][1] > second + 8)
     span = "--from", second - 1, "--to", second + 2, "--out", out
     await asyncio.to_thread(grid.site.must, "replay", "--dir", grid.site.root, "--area", 1, *span)
     stored = [f for f in FrameSplitter().feed(out.read_bytes()) if kind_of(f) == Kind.DATA]
@@ -126,7 +129,7 @@ def test_a_killed_area_loses_no_frame_of_a_device_that_serves_two_connections(si
         return ranges and ranges[-1][1] > time_s and ranges
 
     site.up("--areas", 4)
-    before = within(40, partial(ranges_past, time.time() + 8))
+    before = patiently(partial(ranges_past, time.time() + 8))
     time.sleep((1.5 - time.time()) % 2)
     os.kill(holder(site.root, "area-1"), SIGKILL)
-    assert len(within(40, partial(ranges_past, time.time() + 8))) == len(before)
+    assert len(patiently(partial(ranges_past, time.time() + 8))) == len(before)

@@ -202,6 +202,7 @@ async def test_unasked_streams_share_a_port_and_other_senders_are_ignored():
 
 
 @pytest.mark.parametrize("cut_bytes", [0, 9])
+@pytest.mark.real_time
 async def test_a_drifting_clock_is_timed_while_its_frames_stay_unread(monkeypatch, cut_bytes):
     monkeypatch.setattr(streams, "GLANCE_S", 0.02)
     monkeypatch.setattr(drift, "LEAST_GAP_S", 1e-6)
@@ -244,6 +245,7 @@ async def test_yz1_start_does_not_come_in_one_read_with_an_ignored_request(monke
 
 
 @pytest.mark.parametrize("pieces", [1, 3])
+@pytest.mark.real_time
 async def test_frames_that_have_waited_in_the_kernel_still_give_their_own_arrivals(pieces):
     """A large frame comes in several packets, so a group of those may end inside one."""
     size, count, sent_s = 600, 60, []

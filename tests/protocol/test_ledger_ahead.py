@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 from support.records import record
-from support.site import fetch, within
+from support.site import fetch, patiently, within
 
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.ledger.chain import Fenced, Unavailable
@@ -30,7 +30,7 @@ def test_a_new_ledger_goes_on_and_the_old_one_stays_readable(site):
         return (newest := site.latest()) and abs(newest["window"]["end"] - time.time()) < 10
 
     site.up("--areas", 4, "--scenario", "quiet")
-    assert within(90, is_recording)
+    assert patiently(is_recording)
     again = "ledger", "start-again", "--dir", site.root, "--to", site.folder / "old"
     assert "goes on by itself" in site.command(*again, "--accept-loss")[1]
     ahead = asyncio.run(record_tomorrow(site))
@@ -40,10 +40,10 @@ def test_a_new_ledger_goes_on_and_the_old_one_stays_readable(site):
     assert "add --accept-loss" in site.command(*again)[1]
     assert not site.ended() and not (site.folder / "old").exists()
     site.must(*again, "--accept-loss")
-    assert within(5, site.ended) and list(site.root.glob("data/ran-ahead-*/ledger-0/*"))
+    assert patiently(site.ended) and list(site.root.glob("data/ran-ahead-*/ledger-0/*"))
     site.stop("up")
     site.up()
-    assert within(90, is_recording)
+    assert patiently(is_recording)
     site.stop("up")
 
     said = site.must(

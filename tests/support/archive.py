@@ -8,6 +8,7 @@ import time
 from functools import partial
 
 from support import pmu
+from support.waiting import PATIENCE_S
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
@@ -44,7 +45,7 @@ QUICK = {
 }
 
 
-async def eventually(condition, timeout_s=30.0):
+async def eventually(condition, timeout_s=PATIENCE_S):
     """Returns the first true value of `condition()`, which may be a coroutine."""
     give_up_s = time.monotonic() + timeout_s
     while True:

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import aiohttp
 from support import pmu
 from support.records import AREAS, mode, record
+from support.waiting import PATIENCE_S, PROGRAM_PATIENCE_S
 
 from swingwatch.archive.client import Acknowledged, ArchiveHealth
 from swingwatch.archive.errors import SealedGone
@@ -21,7 +22,6 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.disk import DiskTrouble
 from swingwatch.gateway.follow import open_session
-from swingwatch.gateway.report.reporter import DRAW_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.etcd import Pair
@@ -29,9 +29,9 @@ from swingwatch.ledger.events import LoggedEvent
 from swingwatch.net.addresses import free_port
 from swingwatch.protocol.timing import latest_end
 
-__all__ = ["AREAS", "mode", "record"]  # for the tests that use the rig
+__all__ = ["AREAS", "PATIENCE_S", "mode", "record"]  # for the tests that use the rig
 
-PATIENCE_S = 30
+ASIDE = "/report", "/package", "/flows", "/associations"  # routes that wait for another process
 
 
 async def until(condition):
@@ -265,9 +265,11 @@ class Rig:
                 await wait_for(gateway)
 
     async def get(self, path, number=0, **options):
-        # These take seconds in another process, and all else must be prompt.
-        if path.partition("?")[0].endswith(("/report", "/package", "/flows")):
-            options["timeout"] = aiohttp.ClientTimeout(total=DRAW_S + PATIENCE_S)
+        """A gateway that has lost the ledger must be prompt, unless another process works."""
+        is_aside = path.partition("?")[0].endswith(ASIDE)
+        if is_aside or not (self.links[number].cut or self.links[number].lagging):
+            patience_s = PROGRAM_PATIENCE_S if is_aside else PATIENCE_S
+            options.setdefault("timeout", aiohttp.ClientTimeout(total=patience_s))
         async with self.session.get(self.urls[number] + path, **options) as response:
             is_json = response.content_type == "application/json"
             body = await response.read()

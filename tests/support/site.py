@@ -14,7 +14,7 @@ import urllib.request
 from contextlib import suppress
 
 import psutil
-from support.waiting import is_gone
+from support.waiting import PROGRAM_PATIENCE_S, is_gone
 
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.net.addresses import free_port
@@ -47,6 +47,11 @@ def within(seconds, condition):
     while not (result := condition()) and time.monotonic() < give_up_s:
         time.sleep(0.1)
     return result
+
+
+def patiently(condition):
+    """As `within`, where the time that it takes is not the test's subject."""
+    return within(PROGRAM_PATIENCE_S, condition)
 
 
 def fetch(url):
@@ -96,7 +101,8 @@ class Site:
     def command(self, *arguments, program=SWINGWATCH):
         """The exit status, and all that it printed."""
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-        done = subprocess.run([*program, *map(str, arguments)], timeout=120, **pipes)
+        words = [*program, *map(str, arguments)]
+        done = subprocess.run(words, timeout=2 * PROGRAM_PATIENCE_S, **pipes)
         return done.returncode, done.stdout.strip()
 
     def must(self, *arguments, **options):
@@ -172,7 +178,7 @@ class Site:
         self.init()
         self.install()
         self.start(*self.machines)
-        self.must("status", "--dir", self.operator, "--wait", 90)
+        self.must("status", "--dir", self.operator, "--wait", PROGRAM_PATIENCE_S)
 
     def wait(self, seconds=90, *options):
         """What `status --wait` complains of, or None if it passes."""
@@ -190,7 +196,7 @@ class Site:
     def records(self, machine="a"):
         """The first 500 records of the window series, by their end and version."""
         path = f"/v1/windows?from=0&to={int(time.time()) + 100}&limit=500"
-        page = within(30, lambda: fetch(f"http://{self.host(machine)}:{API_PORT}{path}"))
+        page = patiently(lambda: fetch(f"http://{self.host(machine)}:{API_PORT}{path}"))
         return {(each["window"]["end"], each["version"]): each for each in page["records"]}
 
     def log(self, folder, node):

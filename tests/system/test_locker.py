@@ -3,6 +3,7 @@ import socket
 
 import pytest
 from support.pmu import ORIGIN_S, Device, configuration, frames, until
+from support.waiting import PATIENCE_S
 
 from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Phasor, encode_configuration
@@ -57,7 +58,8 @@ async def test_the_old_connection_is_read_until_the_new_one_works_or_fails(monke
             old.sendall(sent[1000:])
             task = asyncio.create_task(reader.run())
             old.setblocking(False)
-            assert await asyncio.wait_for(asyncio.get_running_loop().sock_recv(old, 1), 10) == b""
+            async with asyncio.timeout(PATIENCE_S):
+                assert await asyncio.get_running_loop().sock_recv(old, 1) == b""
         task.cancel()
         await asyncio.wait([task])
     assert b"".join(run.frames for run in reader.take(ORIGIN_S + 2).left) == sent

@@ -9,7 +9,7 @@ from signal import SIGKILL
 
 import pytest
 from support.archive import eventually
-from support.site import API_PORT, fetch, within
+from support.site import API_PORT, fetch, patiently, within
 
 from swingwatch.archive.errors import MissingSpans, UncertainRanges
 from swingwatch.archive.spans import ALL_TIME
@@ -166,11 +166,11 @@ def test_of_three_machines_one_fails_and_then_the_other_stores_crash(site):
         return (fetch(url) or {}).get("ranges")
 
     site.launch()
-    assert within(30, ranges)
+    assert patiently(ranges)
     site.stop("c", how=SIGKILL)
     for machine, store in (("a", "store-0"), ("b", "store-1")):
-        before, crashed = within(30, ranges), holder(site.folder / machine, store)
+        before, crashed = patiently(ranges), holder(site.folder / machine, store)
         os.kill(crashed, SIGKILL)
-        assert within(30, lambda: holder(site.folder / machine, store) not in (None, crashed))  # noqa: B023
+        assert patiently(lambda: holder(site.folder / machine, store) not in (None, crashed))  # noqa: B023
         assert (after := within(20, ranges))
         assert all(any(a <= start and end <= b for a, b in after) for start, end in before)

@@ -122,6 +122,7 @@ def test_a_step_in_a_links_delay_is_no_drift():
     assert max(map(abs, shares)) < 1e-4
 
 
+@pytest.mark.real_time
 async def test_an_arrival_is_when_the_bytes_came_and_not_when_they_were_read():
     with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as connection:
         await connect(connection, server.getsockname())

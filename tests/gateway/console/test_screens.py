@@ -10,7 +10,7 @@ from playwright.async_api import async_playwright
 from support.alarms import book, post
 from support.gateway import until
 from support.records import mode, notice, record
-from support.site import fetch, within
+from support.site import fetch, patiently
 from support.starving import paused
 
 from swingwatch.archive.remarks import Remarks
@@ -103,7 +103,7 @@ async def test_cn12_ambient_records_are_not_counted_as_an_areas_excluded_windows
 async def test_cn13_a_hung_areas_streams_are_not_shown_as_good(site, page):
     url = f"http://127.0.0.1:{site.port}"
     site.up("--areas", 4)
-    assert within(40, lambda: (got := fetch(f"{url}/v1/areas")) and got["areas"][1].get("streams"))
+    assert patiently(lambda: (got := fetch(f"{url}/v1/areas")) and got["areas"][1].get("streams"))
     await page.goto(f"{url}/#areas/1")
     await page.locator("#area-streams", has_text="100.0%").wait_for(timeout=15_000)
     with paused(site, "area-1"):

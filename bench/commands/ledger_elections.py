@@ -5,13 +5,10 @@ Each member has a network stack of its own. A router process delays and drops th
 
 import argparse
 import asyncio
-import fcntl
 import multiprocessing
 import os
 import random
 import signal
-import struct
-import subprocess
 import tempfile
 import time
 from collections.abc import Sequence
@@ -24,6 +21,7 @@ import uvloop
 
 from bench.commands.slow_disks import slow_syncs
 from bench.ledger_rig import STATE, LedgerRig, highest_term, next_records
+from bench.tunnels import open_tunnel
 from drill import sandbox
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.local import lay_out
@@ -42,7 +40,6 @@ LOSS, LOSSY_S = 0.2, 20.0  # of the leader's packets, each way
 DELAYED_S = 0.5  # the round trip of all links between sites, in that fault
 SETTLING_S = 1.0
 MENDING_S = 4.0  # after a cut, TCP's back-off keeps some of etcd's streams stalled
-_TUNSETIFF, _TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -81,7 +78,7 @@ class Network:
         self.deaf, self.mute, self.client_site = (multiprocessing.Value("i", -1) for _ in range(3))
         self.lossy = multiprocessing.Value("i", -1)
         self.is_delayed = multiprocessing.Value("i", 0)
-        self._tunnels = [_tunnel(site) for site in range(SITES + 1)]
+        self._tunnels = [open_tunnel(site, site < SITES) for site in range(SITES + 1)]
         router = multiprocessing.get_context("fork").Process(target=self._route, daemon=True)
         router.start()
 
@@ -104,22 +101,6 @@ class Network:
         if delay_s and self.is_delayed.value:
             delay_s = DELAYED_S / 2
         loop.call_later(delay_s, os.write, self._tunnels[target], packet)
-
-
-def _tunnel(site: int) -> int:
-    tunnel, name = os.open("/dev/net/tun", os.O_RDWR), f"site{site}"
-    fcntl.ioctl(tunnel, _TUNSETIFF, struct.pack("16sH", name.encode(), _TUN_WITHOUT_HEADER))
-    inside = []
-    if site < SITES:
-        _ip([], f"netns add machine-{site}", f"link set {name} netns machine-{site}")
-        inside = ["-netns", f"machine-{site}"]
-    address = f"address add {sandbox.SUBNET}.{site + 1}/24 dev {name}"
-    _ip(inside, "link set lo up", address, f"link set {name} up")
-    return tunnel
-
-
-def _ip(options: list[str], *commands: str) -> None:
-    subprocess.run(["ip", *options, "-batch", "-"], input="\n".join(commands).encode(), check=True)
 
 
 async def _measure(rig: LedgerRig, network: Network, options: argparse.Namespace) -> None:

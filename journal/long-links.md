@@ -16,7 +16,7 @@ A study of 0.8.0 ran two centres and a witness in network namespaces, joined by 
 | QUIC, or another protocol over UDP | A new port in every firewall, and packets handled in Python. Not built. |
 | **Stripes below TLS** | Chosen. `net/stripes.py` cuts the encrypted stream into pieces of 16 KiB. Order, limits and authentication stay as they were, and nothing above the link changes. |
 
-A store of 0.8.0 takes the first stripe's greeting for bad TLS and closes it, and the area then dials a plain link. That goes when 0.8.0 does.
+A store of 0.8.0 takes the first stripe's greeting for bad TLS and closes it. Areas then dialled a plain link, until that caused [ND3](bugs/nd3-far-link-stays-narrow.md).
 
 While reading that code we found that one lost keep-alive probe ended an idle link, since the second came after the limit of 3 s. Probes now go every second.
 

@@ -19,7 +19,7 @@ from collections.abc import AsyncGenerator, Callable
 from contextlib import suppress
 from multiprocessing import get_context
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import psutil
@@ -148,7 +148,7 @@ class Trial:
     def _route(self, tunnels: list[int]) -> None:
         die_with(os.getppid())
         loop, options, free_at_s = uvloop.new_event_loop(), self._options, [0.0, 0.0]
-        link, chance = self._link.data, random.Random(options.seed)
+        link, chance = cast(Any, self._link.data), random.Random(options.seed)
 
         def forward(source: int, packet: bytes) -> None:
             target = packet[19] - 1  # the last byte of its IPv4 destination

@@ -4,8 +4,10 @@
 
 **How it showed.** The areas ran on through a restore, and `acknowledged` rightly left out the 22 s that were lost. One machine then came back with an empty disk. After that the 22 s were listed as acknowledged, their replay failed, and so did both backups that were tried. With that machine's disk kept, none of this happened.
 
-**Cause.** Only a store that `restore` has filled knows the time of the restore. Any other believes the ranges that an area repeats to it, and the restored stores then copy those from it. An area repeats the ranges of its last 40 batches, so the store must start before the area has sent that many more. A machine on which `restore` was never run should do the same.
+**Cause.** Only a store that `restore` had filled knew the time of the restore. Any other believed the ranges that an area repeated to it, and the restored stores then copied those from it. An area repeats the ranges of its last 40 batches, so the store must start before the area has sent that many more. A machine on which `restore` was never run should do the same.
 
-**Still open.** No fix was tried, for lack of time. The stores could tell one another the time of the newest restore, and a new store could put off an area's older ranges until it has heard them. A new store could also doubt all ranges from before its own start. But those ranges are what shows the loss when all of an area's stores have lost their disks. An area that is restarted during the restore has nothing to repeat.
+**Fix.** The stores now tell one another the time of the newest restore, and each notes it on its disk. Any disk may be empty or old. So until a store has heard the others, it puts off an area's ranges from before its own start, except where that area has since sent it the batch. It then judges them by the time of the restore.
 
-**Test.** `test_qd2_*` in `tests/known/test_empty_store_after_a_restore.py`, which is expected to fail with the empty disk.
+We weighed dropping those ranges for good. But with no restore, they are what shows the loss when all of an area's stores have lost their disks. A store of b56f6088 neither tells nor hears that time, so the bug ends once all stores are upgraded.
+
+**Test.** `tests/cluster/test_empty_store_after_a_restore.py`.

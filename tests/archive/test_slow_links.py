@@ -7,6 +7,7 @@ import fcntl
 import socket
 import sys
 import termios
+import time
 from collections import Counter
 
 import pytest
@@ -123,6 +124,26 @@ async def test_a_batch_whose_answer_was_dropped_is_sent_again(rig, monkeypatch):
         return any(name.start_ms < rig.origin_s * 1000 for name in rig.held(rig.homes()[0]))
 
     await eventually(has_the_first)
+
+
+async def test_a_store_that_is_far_behind_is_sent_nothing_that_is_still_in_its_queue(
+    rig, monkeypatch
+):
+    queued, put = [], Store._put
+    monkeypatch.setattr(Store, "_put", lambda *given: queued.append(given))
+    rig.start(*rig.homes())
+    sender = rig.shipper()._sender
+    await eventually(lambda: len(sender.links.up) == 3)
+    monkeypatch.setattr("swingwatch.archive.sender.RESEND_S", 3600)
+    rig.feed(0, 5)
+    await eventually(lambda: len(queued) == 15)
+    for shipment in sender.shipments.values():  # two hours pass before its first answer
+        shipment.sent_s = {store: at_s - 7200 for store, at_s in shipment.sent_s.items()}
+    outlet = sender.outlets[queued[0][0]._context.name]
+    outlet.unanswered_s = {number: at_s - 7200 for number, at_s in outlet.unanswered_s.items()}
+    put(*queued[0])
+    await eventually(lambda: any(each.synced for each in sender.shipments.values()))
+    assert not [stores for *_, stores in sender._owed(time.monotonic()) if stores]
 
 
 async def test_bytes_in_flight_on_a_long_link_hold_up_no_batch(rig, monkeypatch):

@@ -7,8 +7,6 @@ from support.known import xfail_always
 
 from swingwatch.archive.copies import Copies
 from swingwatch.gateway.history import looks
-from swingwatch.net.porter import Porter
-from tests.net.test_stripes import linked
 
 
 @xfail_always(reason="NX4: the survey reads the areas one after another")
@@ -24,19 +22,6 @@ async def test_nx4_the_survey_waits_for_several_areas_at_once():
     readers = SimpleNamespace(stream=read, used_s=0)
     await looks._within_shares(readers, {area: [0] for area in range(20)}, 2)
     assert steps[:2] == ["asked", "asked"]
-
-
-@xfail_always(reason="ND3: any broken handshake is taken for a store of 0.8.0")
-async def test_nd3_a_far_link_has_stripes_after_its_first_handshake_broke(tmp_path, monkeypatch):
-    take = Porter._take
-
-    def break_once(porter, transport, data):
-        monkeypatch.setattr(Porter, "_take", take)
-        transport.abort()
-
-    monkeypatch.setattr(Porter, "_take", break_once)
-    async with linked(tmp_path) as (link, *_):
-        assert link.stripes
 
 
 @xfail_always(reason="NR1: an echo's source is fetched from the stores in the order of their names")

@@ -12,6 +12,7 @@ from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 from swingwatch.net import stripes, tcp
 from swingwatch.net.links import Limits, dial, serve
+from swingwatch.net.porter import Porter
 from swingwatch.net.spare import QueueGauge, Yielding
 from swingwatch.net.stripes import MOST_STRIPES
 from tests.net.test_links import Inbox
@@ -20,11 +21,11 @@ WIDE = Limits(message_bytes=16 << 20, bytes_per_s=1e12, unsent_bytes=32 << 20)
 
 
 @asynccontextmanager
-async def linked(root, count=8, takes_stripes=True, site="far"):
+async def linked(root, count=8, site="far"):
     """Gives each end's link and inbox."""
     config, near, far = create_local(root, 2, 1), Inbox(), Inbox()
     store = NodeContext(root, config, "store-0")
-    server = await serve(store, store.node.port, far, {"area": WIDE}, takes_stripes=takes_stripes)
+    server = await serve(store, store.node.port, far, {"area": WIDE}, takes_stripes=True)
     area, node = NodeContext(root, config, "area-0"), replace(store.node, site=site)
     with closing(server), closing(await dial(area, node, near, WIDE, may_stripe=True)) as link:
         if link.stripes:
@@ -64,9 +65,21 @@ async def test_a_link_ends_with_any_of_its_stripes(tmp_path):
         assert all(each.transport.is_closing() for each in other.stripes._stripes)
 
 
-@pytest.mark.parametrize("plain", [{"site": ""}, {"takes_stripes": False}], ids=["near", "0.8.0"])
-async def test_a_near_store_and_an_old_one_get_a_plain_link(tmp_path, plain):
-    async with linked(tmp_path, **plain) as (link, _, _, far):
+async def test_a_broken_handshake_never_leaves_a_far_link_without_stripes(tmp_path, monkeypatch):
+    take = Porter._take
+
+    def break_once(porter, transport, data):
+        monkeypatch.setattr(Porter, "_take", take)
+        transport.abort()
+
+    monkeypatch.setattr(Porter, "_take", break_once)
+    with pytest.raises(ConnectionError):
+        async with linked(tmp_path):
+            pass
+
+
+async def test_a_near_store_gets_a_plain_link(tmp_path):
+    async with linked(tmp_path, site="") as (link, _, _, far):
         assert not link.stripes and link.send(b"a")
         assert await far.messages.get() == ("area-0", b"a")
 

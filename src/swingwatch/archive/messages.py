@@ -144,6 +144,7 @@ class Polled(_PolledAsReleased, kw_only=True):
     held_usage: dict[int, int] = {}  # bytes by half, once it has counted them for these holds
     can_vouch: bool = False  # it answers `Vouch`, which a store of 0.8.0 takes for nonsense
     area_needs: dict[int, int] = {}  # bytes for a whole retention, at the rates that it measures
+    restored_ms: int = 0  # when the cluster was last restored, as far as it knows
 
 
 class Tail(StoreMessage):

@@ -18,7 +18,8 @@ from swingwatch.net.stripes import Stripes
 SPARE_AFTER_S = 1.5  # a store that has had a batch for this long, and says nothing, is passed over
 STUCK_S = 10.0  # and so is one whose link is still busy after this long
 NEW_S = 10.0  # a batch that has waited for longer is part of the backlog
-RESEND_S = 5.0  # after a refusal, or an answer that was lost
+RESEND_S = 5.0  # after a refusal, or once a batch that was sent this much later has been answered
+MOST_UNANSWERED = 1024  # batches whose times of sending are kept for one store
 BUSY_BYTES = 4096  # a link with more still to send is given no batch, so its queue stays short
 BUSY_PAUSE_S = 0.02
 MESSAGES_PER_S = 80  # a store drops the link of an area that sends 100
@@ -68,6 +69,13 @@ class Outlet:
     refusal: Refusal | None = None  # its last answer, if that was one
     creeping: Shipment | None = None  # the last of the backlog that its link was given
     offered_s: float = -math.inf  # when it was last sent a batch
+    unanswered_s: dict[int, float] = field(default_factory=dict)  # when each was sent, by id
+    reached_s: float = -math.inf  # it has answered a batch that was sent then
+
+    def note_sent(self, number: int, now_s: float) -> None:
+        self.unanswered_s[number] = self.offered_s = now_s
+        if len(self.unanswered_s) > MOST_UNANSWERED:
+            del self.unanswered_s[next(iter(self.unanswered_s))]
 
     @property
     def takes_nothing(self) -> bool:
@@ -147,7 +155,8 @@ class Sender:
                 if link.stripes:
                     self._fit(link.stripes, shipment, is_slow, now_s)
                 if link.send_spare(payload, Yielding.BACKLOG) if is_slow else link.send(payload):
-                    shipment.sent_s[store] = outlet.offered_s = now_s
+                    shipment.sent_s[store] = now_s
+                    outlet.note_sent(number, now_s)
                     self.charge(1, [store])
                     if is_slow and link.waiting_bytes():
                         outlet.creeping, creeps = shipment, True
@@ -190,12 +199,13 @@ class Sender:
         return sorted(owed, key=lambda entry: entry[1].is_backlog(now_s))
 
     def _is_owed(self, store: str, shipment: Shipment, now_s: float) -> bool:
-        """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""
+        """TCP delivers a batch or breaks the link, and a slow store still has it in its queue.
+        So only an answer to a later batch shows that its own was dropped."""
         if store not in self.links.up:
             return False
         if store not in shipment.sent_s:
             return True
-        passed_s = now_s if store in shipment.refusals else self.outlets[store].answered_s
+        passed_s = now_s if store in shipment.refusals else self.outlets[store].reached_s
         return store not in shipment.synced and passed_s - shipment.sent_s[store] > RESEND_S
 
     def _targets(self, shipment: Shipment, now_s: float) -> list[str]:
@@ -257,6 +267,7 @@ class Sender:
         if not isinstance(reply, Done | Refused):
             return None
         outlet.refusal = reply.reason if isinstance(reply, Refused) else None
+        outlet.reached_s = max(outlet.reached_s, outlet.unanswered_s.pop(reply.id, -math.inf))
         if (shipment := self.shipments.get(reply.id)) is None:
             return None
         if outlet.refusal:

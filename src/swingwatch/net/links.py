@@ -381,10 +381,8 @@ async def dial(
             if is_queued:  # dialling again would only lose its place
                 patience.reschedule(loop.time() + QUEUED_S - DIAL_TIMEOUT_S)
             await link.wait_greeted()
-    except BaseException as error:
+    except BaseException:
         link.close()  # on a busy loop it may have opened before `create_connection` returned
-        if link.stripes and isinstance(error, ConnectionResetError | ssl.SSLError):
-            return await dial(context, node, handler, limits, port)  # 0.8.0 takes no stripes
         raise
     return link
 

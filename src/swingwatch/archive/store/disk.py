@@ -382,8 +382,10 @@ class StoreDisk(StoreFolder):
         is_usual = self.settings.held_bytes == USUAL_HELD_BYTES
         return self._held_room_bytes if is_usual else self.settings.held_bytes
 
-    def note_restore(self, now_ms: int) -> None:
-        self._mark(RESTORED_PREFIX, now_ms)
+    def note_restore(self, at_ms: int) -> None:
+        if at_ms > self.restored.at_ms:
+            self._mark(RESTORED_PREFIX, at_ms)
+            self.restored.at_ms = at_ms
 
     def _mark(self, prefix: str, number: int) -> None:
         path = self.folder / f"{prefix}{number}"

@@ -68,7 +68,7 @@ class Intake:
 
     def add_promises(self, rows: list[Row], asker: Asker) -> None:
         if asker[0].role == "area":
-            rows = list(self._disk.restored.believed(rows))
+            rows = self._disk.restored.take(asker[0].peer, rows)
         self._promises.append((rows, asker))
         self._waiting.set()
 

@@ -158,6 +158,7 @@ class StorePeers:
             )
             self._disk.clock.hear(peer.node.machine, reply.clock_s)
             try:
+                self._disk.note_restore(reply.restored_ms)
                 self._disk.backlogs.merge(reply.backlogs)
                 self._disk.backlogs.save()
                 await self._disk.promises.add_in_steps(self._disk.kept_parts(reply.promises))

@@ -383,6 +383,7 @@ class Store:
             held_usage=self.trimmer.counted(),
             can_vouch=True,
             area_needs=disk.area_needs,
+            restored_ms=disk.restored.at_ms,
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
@@ -482,6 +483,8 @@ class Store:
         while True:
             disk.check_in_place()
             try:
+                if self.peers.current and (put_off := disk.restored.settle()):
+                    await disk.promises.add_in_steps(disk.kept_parts(put_off))
                 disk.measure()
                 disk.samples.notice_removals()
                 disk.samples.close_idle()

@@ -4,19 +4,16 @@ import shutil
 
 import pytest
 from support.archive import eventually
-from support.known import xfail_always
 from support.ledger import live_ledger
 
 from swingwatch.archive.spans import ALL_TIME
 from swingwatch.cluster.restore import restore
 from tests.cluster.test_backup import back_up_all, rig  # noqa: F401
 
-EMPTIED = xfail_always(reason="QD2: a store with an empty disk does not know of the restore")
-
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_emptied", [False, pytest.param(True, marks=EMPTIED)])
-async def test_qd2_no_store_believes_a_range_that_a_restore_has_lost(rig, is_emptied):  # noqa: F811
+@pytest.mark.parametrize("is_emptied", [False, True])
+async def test_no_store_believes_a_range_that_a_restore_has_lost(rig, is_emptied):  # noqa: F811
     async with live_ledger(rig.root, rig.config):
         await rig.store(0, 2)
         await back_up_all(rig)
@@ -37,6 +34,17 @@ async def test_qd2_no_store_believes_a_range_that_a_restore_has_lost(rig, is_emp
         return max(ends, default=0) > 1000 * (rig.origin_s + 6.9)
 
     await eventually(lambda: all(map(knows_the_last, rig.stores.values())))
+    await eventually(lambda: not any(s.disk.restored._put_off for s in rig.stores.values()))
     lost_ms = 1000 * (rig.origin_s + 3)
     claims = (c for s in rig.stores.values() for c in s.disk.promises.within(0, ALL_TIME))
     assert not [claim for claim in claims if claim[1] <= lost_ms < claim[2]]
+
+
+async def test_a_range_whose_samples_went_with_every_disk_shows_once_no_restore_is_heard_of(rig):  # noqa: F811
+    await rig.store(0, 4)
+    for node in rig.config.with_role("store"):
+        await rig.wipe(node.name)
+    rig.start()
+    await rig.settled()
+    await eventually(rig.ranges)
+    assert await rig.ranges() == [(0, 4)]

@@ -9,7 +9,7 @@ from support.archive import eventually, flip
 from support.ledger import FIRST_END, append_refusals, live_ledger
 
 from swingwatch.archive.saved import SavedArchive
-from swingwatch.cluster.backup_folder import read_ledger
+from swingwatch.cluster.backup_folder import LEDGER_FILES, read_ledger
 from swingwatch.cluster.restore import restore
 from swingwatch.errors import UserError
 from swingwatch.gateway.history import band_trends, sealed_flows
@@ -134,6 +134,26 @@ async def test_a_cluster_restored_without_one_segment_serves_the_other_records(f
         rest = await ledger.between("window", first.ends["window"][1] + 1, FIRST_END + 2000, 1000)
         assert len(rest) == records.head.sequence - first.last_sequence
         assert (await append_refusals(ledger, 1)).sequence == records.head.sequence + 1
+
+
+@pytest.mark.parametrize("is_first_damaged", [False, True])
+async def test_qc8_sound_files_of_records_are_restored_without_their_list(full, is_first_damaged):
+    sound = await full.ledger.between("window", FIRST_END, FIRST_END + 2000, 1000)
+    await lose_everything(full)
+    first, *later = read_ledger(full.backup).segments
+    main, spare = (full.backup / name for name in LEDGER_FILES)
+    spare.unlink()
+    flip(main, main.stat().st_size // 2)
+    if is_first_damaged:
+        flip(full.backup / "archive/sealed" / first.name, 100)
+    last, start = later[-1].last_sequence, first.last_sequence * is_first_damaged
+    with pytest.raises(UserError, match=rf"(?s)can start.*records after {last} and all alarms"):
+        await restore(full.backup, full.root)
+    full.start()
+    async with live_ledger(full.root, full.config) as cluster, cluster.client() as ledger:
+        from_end = sound[start].slot.end
+        assert await ledger.between("window", from_end, FIRST_END + 2000, 1000) == sound[start:last]
+        assert (await append_refusals(ledger, 1)).sequence == last + 1
 
 
 async def test_a_sealed_file_that_nothing_can_replace_fails_one_backup_and_every_restore(rig):  # noqa: F811

@@ -18,7 +18,7 @@ from swingwatch.system.files import OWNER_ONLY, write_durably
 log = logging.getLogger(__name__)
 
 LEDGER_FILE, ARCHIVE_FOLDER, SETUP_FOLDER = "ledger-format-1", "archive", "setup"
-# No sealed record can be restored without that file, so it is kept twice.
+# Only that file has the newest records and the alarms, so it is kept twice.
 LEDGER_FILES = LEDGER_FILE, f"{LEDGER_FILE}.spare"
 LOSSES_NAMED = 20
 SEALED_CONTENTS = {

@@ -29,7 +29,7 @@ from swingwatch.cluster.store_disks import place_stores
 from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import RESTORED_FOLDER
-from swingwatch.ledger.backup import LedgerCopy, expect_restore, make_disk
+from swingwatch.ledger.backup import LedgerCopy, copy_from_segments, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head, Unavailable
 from swingwatch.ledger.disk import Disk
@@ -51,12 +51,14 @@ async def restore(folder: Path, root: Path, store_disks: Sequence[Path] = ()) ->
     records, saved = read_ledger(folder), SavedArchive(folder / ARCHIVE_FOLDER)
     had_records = has_ledger(folder) or saved.checklist.copied_until is not None
     losses = [f"{path} is damaged, so more may be missing" for path in saved.damaged]
+    is_setup_listed = not records or saved.checklist.head_hash == records.head.hash
     if records:
         losses += _check_last_run(records, saved)
     elif had_records:
-        losses.append(f"{folder / LEDGER_FILE}, with the records and alarms, is damaged or missing")
+        records = copy_from_segments(saved)
+        lost = f"records after {records.head.sequence} and all" if records else "records and"
+        losses.append(f"{folder / LEDGER_FILE}, with the {lost} alarms, is damaged or missing")
     losses += _check_sealed(records or LedgerCopy(), saved)
-    is_setup_listed = not records or saved.checklist.head_hash == records.head.hash
     unsound = _unsound_setup(folder, saved) if is_setup_listed else []
     losses += (f"{folder / SETUP_FOLDER / name} is damaged or missing" for name in unsound)
     written = [Path(name) for name in (*PRIVATE_FOLDERS, "founded", CONFIG_FILE, "authority")]

@@ -2,24 +2,40 @@
 
 import secrets
 from collections.abc import Iterator, Sequence
+from functools import reduce
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import MAX_APPEND_BYTES, BrokenChain, Entry, Head, RecordsLost
+from swingwatch.ledger.chain import (
+    MAX_APPEND_BYTES,
+    BrokenChain,
+    Entry,
+    Head,
+    RecordsLost,
+    check_next,
+)
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Json, put
 from swingwatch.ledger.events import LoggedEvent, event_writes, with_dropped
 from swingwatch.ledger.process import joining_flags, peer_url
 from swingwatch.ledger.recovery import PATIENCE_S, run_apart
-from swingwatch.ledger.sealed import Segment, Summary, catalogue_writes, segment_name
+from swingwatch.ledger.sealed import (
+    BLOCK_RECORDS,
+    SEGMENT_PREFIX,
+    Segment,
+    Summary,
+    catalogue_writes,
+    segment_name,
+)
 from swingwatch.ledger.stored import head_writes, leader_mark, record_writes
 from swingwatch.ledger.upkeep import fill_a_segment
 
@@ -89,6 +105,45 @@ async def _copy_segments(
     except RecordsLost:
         copy.segments.append(replace(line, first_sequence=copy.sealed_until + 1))
         copy.lost.append(copy.segments[-1])
+
+
+def copy_from_segments(saved: SavedArchive) -> LedgerCopy | None:
+    """What a backup's sealed files give by themselves: no alarms, and no reputations.
+
+    Files of a history that an earlier restore left behind may lie among them, so this follows the
+    chain back from the latest window. That segment is unpacked, as etcd needs the newest records.
+    """
+    lines, before = {}, {}
+    for name in saved.sealed_names():
+        if segment := _saved_segment(saved, name):
+            lines[name] = segment.summary()
+            before[name] = segment_name(segment.first_sequence - 1, segment.previous_hash)
+    latest = max(lines.values(), key=lambda each: each.ends.get("window", (0, 0))[1], default=None)
+    if not (latest and (newest := _saved_segment(saved, latest.name))):
+        return None
+    copy, line = LedgerCopy(), latest
+    while line.first_sequence > 1:
+        name = before[line.name]
+        line = lines.get(name) or Summary(1, line.first_sequence - 1, name, {})
+        copy.segments.append(line)
+    copy.segments.reverse()
+    for first in range(newest.first_sequence, latest.last_sequence + 1, BLOCK_RECORDS):
+        copy.entries += newest.block_from(first)
+    solvers = (entry.record().solver for entry in copy.entries)
+    ambient_ends = (each.ends["ambient"][1] for each in copy.segments if "ambient" in each.ends)
+    start = Head(
+        epoch=max((solver.epoch for solver in solvers if solver), default=1),
+        sequence=copy.sealed_until,
+        hash=newest.previous_hash,
+        last_ambient_end=max(ambient_ends, default=None),
+    )
+    copy.head = reduce(check_next, copy.entries, start)
+    return copy
+
+
+def _saved_segment(saved: SavedArchive, name: str) -> Segment | None:
+    content = saved.sealed(name) if name.startswith(SEGMENT_PREFIX) else None
+    return msgspec.msgpack.decode(content, type=Segment) if content else None
 
 
 def expect_restore(machine: Sequence[NodeContext]) -> None:

@@ -18,7 +18,7 @@ from swingwatch.ledger.stored import read_records
 from swingwatch.ledger.summed import read_summed, summed_put
 from swingwatch.record import Series
 
-SEGMENT_FORMAT = 1
+SEGMENT_FORMAT, SEGMENT_PREFIX = 1, "ledger-"
 BLOCK_RECORDS = 64  # compressed together; a lookup unpacks one block
 CACHED_SEGMENTS = 8  # the largest page of ambient records spans six
 CATALOGUE_PAGE = 4096
@@ -26,7 +26,7 @@ CATALOGUE_PAGE = 4096
 
 def segment_name(last_sequence: int, last_hash: str) -> str:
     """Known from the next record alone, so the chain can be walked back with no catalogue."""
-    return f"ledger-{last_sequence:012d}-{last_hash[:32]}"
+    return f"{SEGMENT_PREFIX}{last_sequence:012d}-{last_hash[:32]}"
 
 
 class Summary(Struct, array_like=True):

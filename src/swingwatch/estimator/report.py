@@ -5,7 +5,7 @@ import struct
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import compress
+from itertools import compress, repeat
 from typing import Self
 
 import numpy as np
@@ -65,6 +65,8 @@ OPTIONAL_SWING_LIMITS = {
 }
 _FIELD_LIMITS = [(SWING_LIMITS | OPTIONAL_SWING_LIMITS)[name] for name in SWING.names or ()]
 _IS_NEEDED = [name in SWING_LIMITS for name in SWING.names or ()]
+_LEAST_SWING, _MOST_SWING = np.array(_FIELD_LIMITS, np.float32).T
+_NEEDED = np.array(_IS_NEEDED)
 MAX_MEAN_HZ = 100
 
 # Every report starts with this, so that a thousand are read as one array. Unused rows are zero.
@@ -94,6 +96,8 @@ REPORT = np.dtype(
 _OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
 _SWINGS_HZ = struct.Struct("<" + f"f{_OLD_SWING.itemsize - 4}x" * MAX_SWINGS)
 _SWING_BYTES = np.dtype((np.void, SWING.itemsize))  # which is copied whole, and not field by field
+_SWING_PARTS = np.dtype([("old", f"V{_OLD_SWING.itemsize}"), ("rest", "V8")])  # so are these
+_ADDED_PARTS = np.dtype([("hz", "<f4"), ("rest", "V8")])
 _UNKNOWN = b"\xff"  # NaN in every field
 MAX_WATCHED = 6e4
 MAX_UNWATCHED = 0xFFFF
@@ -107,12 +111,9 @@ def in_range(rows: Floats) -> Flags:
 
 
 def _swings_in_range(swings: Swings) -> Flags:
-    sound = np.ones(swings.shape, np.bool_)
-    for name, (low, high) in SWING_LIMITS.items():
-        sound &= (swings[name] >= low) & (swings[name] <= high)
-    for name, (low, high) in OPTIONAL_SWING_LIMITS.items():
-        sound &= ~((swings[name] < low) | (swings[name] > high))
-    return sound
+    figures = np.array([swings[name].T for name in SWING.names or ()], np.float32).T
+    is_wrong = (figures < _LEAST_SWING) | (figures > _MOST_SWING) | (np.isnan(figures) & _NEEDED)
+    return np.asarray(~is_wrong.any(-1))
 
 
 def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
@@ -185,6 +186,15 @@ def is_foreign(report: bytes) -> bool:
     )
 
 
+def unusual(reports: Mapping[int, bytes]) -> list[int]:
+    """The areas whose reports may be foreign, or of a wrong size. There are seldom any."""
+    return [
+        area
+        for area, own in reports.items()
+        if not (_OLD_SIZE <= len(own) <= MAX_REPORT_BYTES and own[0] == REPORT_FORMAT)
+    ]
+
+
 def has_report_size(report: bytes) -> bool:
     return _OLD_SIZE <= len(report) <= MAX_REPORT_BYTES
 
@@ -213,14 +223,14 @@ class LocalEstimates:
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
-        sent = list(map(reports.get, roster))
-        table = _table_of([own or b"" for own in sent])
-        old, added = table["swings"], table["added"]
-        swings = np.zeros(added.shape, SWING, order="F")
+        table = _table_of(list(map(reports.get, roster, repeat(b""))))
+        old, added = table["swings"], table["added"].view(_ADDED_PARTS)
+        parts = np.empty(added.shape, _SWING_PARTS, order="F")
+        parts["old"], parts["rest"] = old.view(_SWING_PARTS["old"]), added["rest"]
+        swings = parts.view(SWING)
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
-            swings[list(_OLD_SWING.names or ())], swings[_ADDED] = old, added
-            is_fast = (old["hz"] == _OLD_TOP_HZ) & (added["hz"] > _OLD_TOP_HZ)
-            swings["hz"] = np.where(is_fast, added["hz"], old["hz"])
+            if (is_top := swings["hz"] == _OLD_TOP_HZ).any():
+                np.copyto(swings["hz"], added["hz"], where=is_top & (added["hz"] > _OLD_TOP_HZ))
             modes, means_hz, watches, clocks_hz, newest_hz, tones_hz = (
                 table[name].astype(np.float64, order="F")
                 for name in ("modes", "means_hz", "watch", "clock_hz", "newest_hz", "tones_hz")
@@ -230,20 +240,21 @@ class LocalEstimates:
             valid &= (no_mode | in_range(modes)).all(1)
             valid &= (no_swing | _swings_in_range(swings)).all(1)
         swings["log_odds"][table["flags"] & HAS_ODDS == 0] = np.nan
-        np.copyto(modes, 0, where=(no_mode | ~valid[:, None])[..., None])
-        swings.view(_SWING_BYTES)[no_swing | ~valid[:, None]] = bytes(SWING.itemsize)
+        modes.view(np.int64)[...] *= (~no_mode & valid[:, None])[..., None]  # NaN too becomes 0
+        swings.view(_SWING_BYTES).T[no_swing.T | ~valid] = bytes(SWING.itemsize)
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan
         for own_hz in clocks_hz, newest_hz, tones_hz.T:
             own_hz[~(valid & (abs(own_hz) < MAX_MEAN_HZ))] = np.nan
-        heard = np.array([own is not None for own in sent], dtype=bool)
+        malformed = ~valid
+        malformed[malformed] = [area in reports for area in compress(roster, malformed.tolist())]
         states = np.where(valid, table["state"].astype(np.int64), -1)
         stirred, after_onset, again = (
             valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET, STRUCK_AGAIN)
         )
         unwatched = valid * table["unwatched"].astype(np.int64)
         own = states, modes, swings, stirred, means_hz, unwatched, after_onset, again, tones_hz
-        return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
+        return cls(valid, malformed, *own, watches, clocks_hz, newest_hz)
 
     @classmethod
     def of_swings(cls, swings: Swings) -> Self:
@@ -260,19 +271,35 @@ class LocalEstimates:
     def _without_votes(self) -> int:
         """A liar that says it is too busy, and votes all the same, must not count twice."""
         is_overloaded = self.states == STATES.index("overloaded")
-        return int(np.count_nonzero(~self.valid | (is_overloaded & ~self.modes[..., HZ].any(1))))
+        return int(np.count_nonzero(~self.valid | (is_overloaded & self.has_no_votes)))
+
+    @cached_property
+    def has_no_votes(self) -> Flags:
+        return np.asarray(np.isnan(self.votes_hz).all(0))
+
+    @cached_property
+    def votes_hz(self) -> Floats:
+        """[slot, area], and NaN in an unused slot."""
+        hz = self.modes.T[HZ]
+        return np.where(hz > 0, hz, np.nan)
 
     def swinging_at(self, hz: float) -> int:
         """How many areas see a swing there above their ambient level."""
-        return int(np.count_nonzero(self._is_at(hz).any(1)))
+        if hz not in self._swinging:
+            self._swinging[hz] = int(np.count_nonzero(self._is_at(hz).any(1)))
+        return self._swinging[hz]
+
+    @cached_property
+    def _swinging(self) -> dict[float, int]:
+        return {}
 
     def sizes_at(self, hz: float, size: str) -> Floats:
         """That size of each area's swing there.
 
         If it gives none, that of its least swing, which is 0 unless it had no place for another.
         """
-        is_at, sizes = self._is_at(hz), np.nan_to_num(self.swings[size])
-        return np.asarray(np.where(is_at.any(1), np.where(is_at, sizes, 0).max(1), sizes.min(1)))
+        is_at, sizes = self._is_at(hz), np.fmax(self.swings[size], 0)
+        return np.asarray(np.where(is_at.any(1), (is_at * sizes).max(1), sizes.min(1)))
 
     def _is_at(self, hz: float) -> Flags:
         swings_hz, up_to_hz = self._swings_hz
@@ -286,4 +313,8 @@ class LocalEstimates:
         return swings_hz, same_swing_up_to_hz(swings_hz)
 
     def in_state(self, *states: str) -> int:
-        return sum(int(np.count_nonzero(self.states == STATES.index(state))) for state in states)
+        return sum(self._by_state[1 + STATES.index(state)] for state in states)
+
+    @cached_property
+    def _by_state(self) -> list[int]:
+        return list(np.bincount(1 + self.states, minlength=1 + len(STATES)).tolist())

@@ -1,4 +1,4 @@
-// Sums for a vote's error, its check and its size. votes.pyi states what each computes.
+// Sums for a vote's error, check and size, and the leader's tallies. votes.pyi states each.
 #include "dense.h"
 
 KERNEL(smoothed, "zxxddD", Array poles; double span, reach; Array powers, freedoms, means) {
@@ -74,4 +74,35 @@ KERNEL(largest, "ddxn>x", Array signals, taper; double turn; long stride) {
             most = larger(most, norm2(CMPLX(dot(length, taps, own), dot(length, taps + m, own))));
         }
     return sqrt(most);
+}
+
+KERNEL(ranked, "iiiiI", Array first, beyond, ticks, ranks, places) {
+    enum { BLOCK = 32 };
+    long count = a.first.count;
+    NEED(a.beyond.count == count && a.ranks.columns == a.ticks.count);
+    NEED(a.places.count == a.ranks.count);
+    EACH(n, a.ranks.count) {
+        long tick = a.ticks.i[n % a.ticks.count], left = a.ranks.i[n], at = 0;
+        for (; at + BLOCK <= count; at += BLOCK) {
+            long cast = 0;
+            EACH(k, BLOCK) cast += (a.first.i[at + k] <= tick) & (tick < a.beyond.i[at + k]);
+            if (cast > left) break;
+            left -= cast;
+        }
+        while (at < count && (left -= a.first.i[at] <= tick && tick < a.beyond.i[at]) >= 0) at++;
+        a.places.i[n] = at;
+    }
+    return 0;
+}
+
+KERNEL(within, "ddxI", Array normals, points; double reach; Array counts) {
+    long count = a.points.columns;
+    NEED(a.points.rows == 2 && a.normals.count == 2 * a.counts.count);
+    EACH(line, a.counts.count) {
+        double x = a.normals.d[2 * line], y = a.normals.d[2 * line + 1];
+        long near = 0;
+        EACH(k, count) near += fabs(x * a.points.d[k] + y * a.points.d[count + k]) <= a.reach;
+        a.counts.i[line] = near;
+    }
+    return 0;
 }

@@ -1,4 +1,4 @@
-from swingwatch.arrays import Complexes, Floats
+from swingwatch.arrays import Complexes, Floats, Ints
 
 def smoothed(
     poles: Complexes, span: float, reach: float, powers: Floats, freedoms: Floats, means: Floats, /
@@ -19,3 +19,12 @@ def mean_odds(scores: Floats, likeliest: Floats, tried: Floats, odds: Floats, /)
 
 def largest(signals: Floats, taper: Floats, turn: float, stride: int, /) -> float:
     """The largest amplitude at `turn` radians a sample, beside a parabola, in any frame."""
+
+def ranked(first: Ints, beyond: Ints, ticks: Ints, ranks: Ints, places: Ints, /) -> None:
+    """Of the spans from `first` to `beyond` that hold a tick, where the one of a rank is listed.
+
+    `ranks` and `places` are [row, tick]. Where too few hold it, the place is after the last span.
+    """
+
+def within(normals: Floats, points: Floats, reach: float, counts: Ints, /) -> None:
+    """How many `points` [2, point] lie that near each line through zero. `normals` is [line, 2]."""

@@ -132,7 +132,7 @@ class Attempt:
             solve = Solve.resume(self._inherited)
         except ValueError:  # or there are none, or another release wrote them
             self._inherited = []
-            reports = {area: body for area, body in sorted(self.reports.by_area.items()) if body}
+            reports = {area: body for area, body in self.reports.by_area.items() if body}
             series = self.subject.series
             return Solve(series, roster.ids, roster.hostile_budget, reports, self.reputation)
         self._resumed_from_round = solve.round

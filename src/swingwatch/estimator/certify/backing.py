@@ -14,11 +14,19 @@ def backed(values: Floats, hostile: int, share: float = 0.0) -> Floats:
     With a `share`, it is the value that this share of the remaining areas exceeds. That is a more
     typical one, but liars can lower it.
     """
-    rank = hostile + int(share * max(len(values) - hostile, 0))
-    if rank >= len(values):
+    if (rank := _rank(len(values), hostile, share)) >= len(values):
         return np.full(values.shape[1:], np.nan)
     (negated := -values).partition(rank, axis=0)  # NaN last
     return np.asarray(-negated[rank])
+
+
+def backed_in_order(rising: Floats, hostile: int, share: float = 0.0) -> float:
+    """As `backed`, of a row that is sorted, and that has more than `hostile` figures."""
+    return float(rising[~_rank(len(rising), hostile, share)])
+
+
+def _rank(areas: int, hostile: int, share: float) -> int:
+    return hostile + int(share * max(areas - hostile, 0))
 
 
 def backed_median(values: Floats, hostile: int) -> float:

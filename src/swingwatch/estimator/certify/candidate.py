@@ -95,7 +95,7 @@ def quorum(roster_size: int, hostile: int) -> int:
 
 def hears_too_few(estimates: LocalEstimates, hostile: int) -> bool:
     """To say that anything is there, or that nothing is."""
-    heard = int(estimates.valid.sum())
+    heard = int(np.count_nonzero(estimates.valid))
     is_outnumbered = heard <= estimates.unknown(hostile) + hostile
     return is_outnumbered or heard < quorum(len(estimates.valid), hostile)
 
@@ -118,7 +118,7 @@ def may_be_poorly_damped(peak: Peak, hostile: int) -> bool:
 
     That holds if more than `hostile` honest areas vote, as they must to list the peak alone.
     """
-    lowest = np.sort(peak.votes[:, DAMPING_PCT])
+    lowest = peak.ranked[DAMPING_PCT]
     surely_honest = max(len(lowest) - hostile, hostile + 1)
     return bool(lowest[(surely_honest - 1) // 2] < WELL_DAMPED_PCT)
 

@@ -8,9 +8,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.split import islands
+from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.certify import (
@@ -39,12 +40,10 @@ def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) ->
     most = _most_dissenters(roster_size, hostile)
 
     def is_divided(candidate: Candidate) -> bool:
-        return (
-            candidate.objection not in unproven and len(_second_group(candidate.peak.votes)) > most
-        )
+        return candidate.objection not in unproven and _has_second_group(candidate.peak, most)
 
     def marked(candidate: Candidate) -> Candidate:
-        low_pct = np.sort(candidate.peak.votes[:, DAMPING_PCT])[hostile]
+        low_pct = candidate.peak.ranked[DAMPING_PCT, hostile]
         poor = bool(low_pct < WELL_DAMPED_PCT)
         # Plants far apart can have their own modes at one frequency, and no area need be lying.
         objection = "second_camp" if candidate.peak.hz < LOCAL_HZ else "witnesses_disagree"
@@ -83,7 +82,7 @@ def in_islands(estimates: LocalEstimates) -> Flags:
 def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candidate:
     """Islands can ring at one frequency with two dampings, and a median between is neither's."""
     peak, apart = candidate.peak, islanded[candidate.peak.areas]
-    if candidate.objection or min(apart.sum(), (~apart).sum()) <= hostile:
+    if candidate.objection or not hostile < np.count_nonzero(apart) < len(apart) - hostile:
         return candidate
     main_pct, island_pct = (np.median(peak.votes[part, DAMPING_PCT]) for part in (~apart, apart))
     if abs(main_pct - peak.median_pct) <= max(OWN_PCT, candidate.error_pct / 2):
@@ -101,25 +100,28 @@ def with_islands(candidate: Candidate, islanded: Flags, hostile: int) -> Candida
     )
 
 
-def _second_group(votes: Floats) -> Ints:
-    """The rows that agree with each other and are sure that the largest group is wrong."""
-    pct, rows = votes[:, DAMPING_PCT], np.argsort(votes[:, DAMPING_PCT])
-    first_hz, first_pct, _ = _densest(votes, rows)
+def _has_second_group(peak: Peak, most: int) -> bool:
+    """Whether over `most` votes agree with each other, and are sure that the largest group errs."""
+    votes, pct = peak.votes, peak.votes[:, DAMPING_PCT]
+    first, first_pct = _densest(peak.ranked[DAMPING_PCT])
     sure = abs(pct - first_pct) > np.maximum(APART_PCT, APART_ERRORS * votes[:, ERROR_PCT])
-    if not sure.any():
-        return rows[:0]
-    second_hz, second_pct, group = _densest(votes, rows[sure[rows]])
-    gap_pct = abs(second_pct - first_pct)
+    if np.count_nonzero(sure) <= most:
+        return False
+    rows = np.argsort(pct)
+    sure_rows = rows[sure[rows]]
+    second, second_pct = _densest(pct[sure_rows])
+    groups = rows[first], sure_rows[second]
+    first_hz, second_hz = (float(np.sort(votes[each, HZ])[len(each) // 2]) for each in groups)
+    gap_pct, size = abs(second_pct - first_pct), len(groups[1])
     between = int((abs(pct - (first_pct + second_pct) / 2) < gap_pct / 6).sum())
     sideways_pct = 100 * abs(second_hz / first_hz - 1)
-    distinct = between <= MOST_BETWEEN * len(group) and sideways_pct <= MOST_SIDEWAYS * gap_pct
-    return group if distinct else rows[:0]
+    return (
+        size > most and between <= MOST_BETWEEN * size and sideways_pct <= MOST_SIDEWAYS * gap_pct
+    )
 
 
-def _densest(votes: Floats, sorted_rows: Ints) -> tuple[float, float, Ints]:
-    """The frequency, damping and rows of the most votes that lie within GROUP_WIDTH_PCT."""
-    pct = votes[sorted_rows, DAMPING_PCT]
-    sizes = np.searchsorted(pct, pct + GROUP_WIDTH_PCT, side="right") - np.arange(len(pct))
-    start, size = int(sizes.argmax()), int(sizes.max())
-    rows, middle = sorted_rows[start : start + size], size // 2
-    return float(np.sort(votes[rows, HZ])[middle]), float(pct[start + middle]), rows
+def _densest(rising_pct: Floats) -> tuple[slice, float]:
+    """The most votes that lie within GROUP_WIDTH_PCT, and the middle one's damping."""
+    ends = rising_pct.searchsorted(rising_pct + GROUP_WIDTH_PCT, side="right")
+    start = int((ends - np.arange(len(ends))).argmax())
+    return slice(start, ends[start]), float(rising_pct[(start + ends[start]) // 2])

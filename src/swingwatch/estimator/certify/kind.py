@@ -25,7 +25,7 @@ from typing import Literal
 
 from msgspec import structs
 
-from swingwatch.arrays import WINDOW_S, median_of
+from swingwatch.arrays import WINDOW_S, middle_of
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,
@@ -142,9 +142,9 @@ def hastens(track: SwingTrack) -> bool:
     last_pct = track.readings[-1].damping_pct
     is_standing = fmean(r.quadrature or 0 for r in track.readings) < (STANDING + TRAVELLING) / 2
     return any(
-        _is_slow(then, track.frequency_hz)
+        0 < HASTENED * then.damping_pct < last_pct
         and then.error_pct < TOLERANCE_PCT
-        and 0 < HASTENED * then.damping_pct < last_pct
+        and _is_slow(then, track.frequency_hz)
         and last_pct - then.damping_pct > HASTENED_ERRORS[is_standing] * then.error_pct
         for then in track.readings
     )
@@ -201,7 +201,7 @@ def _another_rings(track: SwingTrack, others: list[Candidate]) -> bool:
 
 
 def _size_mhz(candidate: Candidate) -> float:
-    return median_of(candidate.peak.votes[:, AMPLITUDE_MHZ])
+    return middle_of(candidate.peak.ranked[AMPLITUDE_MHZ])
 
 
 def _has_risen(track: SwingTrack) -> bool:

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec.structs import astuple
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints, dense_ranks, median_of, stable_order
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95
 from swingwatch.estimator.model import (
@@ -32,6 +32,7 @@ from swingwatch.signals.swing import SAME_SWING_HZ, same_swing, same_swing_up_to
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
 GROUP_HZ = SAME_SWING_HZ / 2  # warnings that are this close together are confirmed together
 DECIMALS = 5  # of a frequency
+KEPT_CENTRES = 32
 SIZES = ("mhz", "mw", "over_ambient", "mvar", "voltage_pct", "log_odds")  # as a claim has them
 MHZ, MW, OVER_AMBIENT, MVAR, VOLTAGE_PCT, LOG_ODDS = range(len(SIZES))
 AMPLITUDES = [MHZ, MW, MVAR, VOLTAGE_PCT]
@@ -50,45 +51,78 @@ class _Reported:
     def __init__(
         self, estimates: LocalEstimates, roster: Sequence[int], told: Sequence[Notice]
     ) -> None:
-        rows, slots = np.nonzero(estimates.swings["hz"])
-        areas, swings = np.array(roster, np.int64)[rows], estimates.swings[rows, slots]
-        claimants, claimed = _claims_beside(areas, swings, told)
-        swings = np.concatenate([swings, claimed])
-        order = swings["hz"].argsort(kind="stable")
-        self.rows, swings = np.append(rows, np.full(len(claimed), -1))[order], swings[order]
-        self.areas, self.kinds = np.append(areas, claimants)[order], swings["kind"]
+        table = estimates.swings
+        rows, slots = np.divmod(np.flatnonzero(table["hz"] != 0), table.shape[1])
+        areas = np.array(roster, np.int64)[rows]
+        swings = table.T.take(slots * len(table) + rows)
+        if any(notice.claims for notice in told):
+            claimants, claimed = _claims_beside(areas, swings, told)
+            rows = np.append(rows, np.full(len(claimed), -1))
+            areas, swings = np.append(areas, claimants), np.concatenate([swings, claimed])
+        order = stable_order(swings["hz"])
+        self.rows, self.areas, swings = rows[order], areas[order], swings.take(order)
+        self.kinds = swings["kind"].copy()
         self.hz, self.rough_hz = swings["hz"].astype(np.float64), _rough_hz(swings)
         self.up_to_hz = same_swing_up_to_hz(self.hz)
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
-            self.sizes = np.column_stack([swings[size] for size in SIZES]).astype(np.float64)
+            self.sizes = np.array([swings[size] for size in SIZES], np.float64).T
             self.damping_pct = swings["damping_pct"].astype(np.float64)
             self.image_hz = swings["image_hz"].astype(np.float64)
-        self.sizes[self.kinds == OSCILLATING, LOG_ODDS] = np.nan  # no alarm goes by those
-        self.loudness = np.fmax.reduce(self.sizes * AS_MHZ, axis=1)
+        # No alarm goes by the odds of a healthy swing.
+        np.putmask(self.sizes[:, LOG_ODDS], self.kinds == OSCILLATING, np.nan)
+        # 0 for the loudest, and the same for swings that are as loud.
+        self.quietness = dense_ranks(-np.fmax.reduce(self.sizes * AS_MHZ, axis=1))
+        self.voters = dense_ranks(self.areas)  # the areas, numbered from 0
         self.untold = self.rows >= 0
+        self._near: dict[float, tuple[Flags, Flags]] = {}
 
     def same_as(self, hz: float) -> Flags:
-        return (self.up_to_hz >= hz) & (self.hz <= same_swing_up_to_hz(np.asarray(hz)))
+        return self._near_to(hz)[0]
 
     def untold_at(self, hz: float) -> Flags:
         """Those that a notice at this frequency could tell."""
-        return self.untold & (self.same_as(hz) | (abs(self.hz - hz) <= self.rough_hz))
+        return self.untold & self._near_to(hz)[1]
+
+    def _near_to(self, hz: float) -> tuple[Flags, Flags]:
+        """The same swing, and that or a rough one. Each centre asks for them several times."""
+        if hz not in self._near:
+            if len(self._near) >= KEPT_CENTRES:
+                self._near.clear()
+            same = (self.up_to_hz >= hz) & (self.hz <= same_swing_up_to_hz(np.asarray(hz)))
+            self._near[hz] = same, same | (abs(self.hz - hz) <= self.rough_hz)
+        return self._near[hz]
+
+    def count_areas(self, swings: Ints | Flags) -> int:
+        return int(np.count_nonzero(np.bincount(self.voters[swings])))
+
+    def loudest_of(self, members: Ints) -> Ints:
+        """Each area's loudest swing among them, or the first of two as loud. In their order."""
+        count = len(self.hz)
+        keys, voters = self.quietness[members] * count + members, self.voters[members]
+        np.minimum.at(least := np.full(count, count**2), voters, keys)
+        return np.asarray(members[keys == least[voters]])
 
     def votes(self, members: Ints) -> tuple[Ints, Floats, Ints]:
         """Each area among them, its largest figures, and its loudest swing. Loudest first."""
-        members = members[np.lexsort((-self.loudness[members], self.areas[members]))]
-        firsts = np.flatnonzero(np.diff(self.areas[members], prepend=-1))
-        sizes, loudest = np.fmax.reduceat(self.sizes[members], firsts), members[firsts]
-        order = np.argsort(-self.loudness[loudest], kind="stable")
-        return self.areas[loudest[order]], sizes[order], loudest[order]
+        loudest = self.loudest_of(members)
+        loudest = loudest[(self.quietness[loudest] * len(self.hz) + self.voters[loudest]).argsort()]
+        sizes = self.sizes.T.take(loudest, 1).T
+        if len(loudest) < len(members):
+            places = np.empty_like(self.voters)
+            places[self.voters[loudest]] = np.arange(len(loudest))
+            others = members[loudest[places[self.voters[members]]] != members]
+            np.fmax.at(sizes, places[self.voters[others]], self.sizes[others])
+        return self.areas[loudest], sizes, loudest
 
     def strike_out(self, notice: Notice) -> None:
         """Marks the swings that the notice tells: at no less than their kind and size."""
         is_as_grave = self.kinds <= SWING_KINDS.index(notice.kind)
         near = np.flatnonzero(self.untold_at(notice.frequency_hz) & is_as_grave)
-        told = _reach(_amplitudes(notice), self.sizes[near][:, AMPLITUDES])
+        told = _reach(_amplitudes(notice), self.sizes.T.take(near, 1)[AMPLITUDES].T)
         if not notice.confirmed:
-            told &= np.isin(self.areas[near], notice.areas)
+            told &= np.fromiter(
+                map(set(notice.areas).__contains__, self.areas[near].tolist()), bool
+            )
         # Liars can move a notice's frequency, so only the area's own claim tells a warning.
         told &= (self.kinds[near] == OSCILLATING) | self._are_claimed(near, notice.claims)
         self.untold[near[told]] = False
@@ -107,10 +141,10 @@ class _Reported:
 def _claims_beside(areas: Ints, swings: Swings, told: Sequence[Notice]) -> tuple[Ints, Swings]:
     """The claims that are not among these areas' swings."""
     claims = [(notice, claim) for notice in told for claim in notice.claims]
-    if claims:
-        own_hz = (round(hz, DECIMALS) for hz in swings["hz"].tolist())
-        known = set(zip(areas.tolist(), own_hz, strict=True))
-        claims = [(n, c) for n, c in claims if (c.area, c.frequency_hz) not in known]
+    theirs = np.isin(areas, [claim.area for _, claim in claims])
+    own_hz = (round(hz, DECIMALS) for hz in swings["hz"][theirs].tolist())
+    known = set(zip(areas[theirs].tolist(), own_hz, strict=True))
+    claims = [(n, c) for n, c in claims if (c.area, c.frequency_hz) not in known]
     claimed = _as_swings([(notice.kind, claim, None) for notice, claim in claims])
     claimed["image_hz"] = [notice.image_hz or np.nan for notice, _ in claims]
     return np.array([claim.area for _, claim in claims], np.int64), claimed
@@ -149,7 +183,7 @@ def list_notices(
     for notice in told:
         reported.strike_out(notice)
     confirmed = [notice for notice in told if notice.confirmed]
-    for kind in reversed(range(len(SWING_KINDS))):
+    for kind in np.flatnonzero(np.bincount(reported.kinds))[::-1].tolist():
         for hz, members, known in _witnesses(reported, kind, hostile, confirmed):
             if found := _notice(reported, estimates, kind, hz, members, hostile, known):
                 reported.strike_out(found)
@@ -178,8 +212,7 @@ def awaits_confirmation(
     for left in map(np.flatnonzero, beyond):
         ends = np.searchsorted(reported.hz[left], reported.up_to_hz[left], side="right")
         firsts = np.flatnonzero(ends - np.arange(len(left)) > hostile)
-        groups = (reported.areas[left[first : ends[first]]] for first in firsts)
-        if any(len(set(areas.tolist())) > hostile for areas in groups):
+        if any(reported.count_areas(left[first : ends[first]]) > hostile for first in firsts):
             return True
     return False
 
@@ -202,11 +235,9 @@ def _rough_hz(swings: Swings) -> Floats:
 
 def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
     """The median of the best attended group of that kind or graver, then of the rest, and on."""
-    if not (reported.kinds == kind).any():
-        return
     left = np.flatnonzero(reported.kinds >= kind)
     hz, up_to_hz = reported.hz[left], reported.up_to_hz[left]
-    by_area = np.lexsort((hz, reported.areas[left]))
+    by_area = stable_order(reported.voters[left])
     is_repeat = np.zeros(len(left), np.bool_)  # of its area's swing before
     is_repeat[by_area[1:]] = (np.diff(reported.areas[left[by_area]]) == 0) & (
         hz[by_area[1:]] <= up_to_hz[by_area[:-1]]
@@ -216,11 +247,11 @@ def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
     )
     while len(left):
         firsts, ends = np.searchsorted(up_to_hz, hz), np.searchsorted(hz, up_to_hz, side="right")
-        counted = np.r_[0, np.cumsum(~is_repeat)]
+        counted = np.concatenate([[0], (~is_repeat).cumsum()])
         best = int((counted[ends] - counted[firsts]).argmax())
         group = left[firsts[best] : ends[best]]
         if len(group) > 1:
-            group = np.sort(reported.votes(group)[2])
+            group = reported.loudest_of(group)
         centre_hz = round(float(reported.hz[group[(len(group) - 1) // 2]]), DECIMALS)
         yield centre_hz
         beyond = abs(hz - centre_hz) > reach_hz
@@ -243,7 +274,7 @@ def _witnesses(
         untold = reported.untold_at(hz) & (reported.kinds == kind)
         members = untold | (reported.same_as(hz) & (reported.kinds >= kind))
         uncounted = untold | (members & ~np.any(counted, axis=0))
-        if len(set(reported.areas[uncounted].tolist())) > hostile:
+        if reported.count_areas(uncounted) > hostile:
             counted.append(reported.same_as(hz))
             yield hz, np.flatnonzero(members), confirmed
         else:
@@ -258,7 +289,7 @@ def _uncounted_groups(
 ) -> Iterator[tuple[float, Ints, list[Notice]]]:
     """A further centre for each group of warnings that no centre has counted whole, with its
     witnesses and the confirmed notices that are the same swing as all of the group."""
-    if kind == OSCILLATING or kind not in reported.kinds:
+    if kind == OSCILLATING:
         return
     swings = np.flatnonzero(reported.kinds >= kind)
     hz = reported.hz[swings]
@@ -268,7 +299,7 @@ def _uncounted_groups(
         group = swings[first : ends[first]]
         if any(each[group[0]] and each[group[-1]] for each in counted):
             continue
-        if len(set(reported.areas[group].tolist())) > hostile:
+        if reported.count_areas(group) > hostile:
             low_hz, high_hz = reported.hz[group[[0, -1]]].tolist()
             grave = [each for each in confirmed if SWING_KINDS.index(each.kind) >= kind]
             # Liars must not move a swing's frequency, so the centre stays as near to its notice as
@@ -345,7 +376,7 @@ def _confirms_more(kind: int, hz: float, sure: Floats, confirmed: Sequence[Notic
 
 def _claims(reported: _Reported, members: Ints) -> list[Claim]:
     """One for each of these swings, the loudest first."""
-    members = members[np.argsort(-reported.loudness[members], kind="stable")]
+    members = members[reported.quietness[members].argsort(kind="stable")]
     columns = reported.areas[members], reported.hz[members], reported.sizes[members]
     return [
         Claim(area, round(hz, DECIMALS), _rounded_up(mhz) or 0.0, *map(_rounded_up, others))
@@ -388,6 +419,6 @@ def _own_range_pct(hz: float, modes: Floats) -> tuple[float, float] | None:
     if not any(near):
         return None
     pct, errors_pct = modes[near][:, [DAMPING_PCT, ERROR_PCT]].T
-    middle_pct, reach_pct = np.median(pct), ERRORS_IN_95 * np.median(errors_pct)
+    middle_pct, reach_pct = median_of(pct), ERRORS_IN_95 * median_of(errors_pct)
     low, high = min(pct.min(), middle_pct - reach_pct), max(pct.max(), middle_pct + reach_pct)
     return round(float(low), 2), round(float(high), 2)

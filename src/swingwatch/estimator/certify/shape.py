@@ -3,24 +3,25 @@
 import numpy as np
 from scipy.special import ndtr
 
-from swingwatch.arrays import Complexes
-from swingwatch.estimator.certify.backing import backed
+from swingwatch.arrays import Complexes, Floats
+from swingwatch.estimator.certify.backing import backed, backed_in_order
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import AMPLITUDE_MHZ, PHASE_RAD
 from swingwatch.estimator.outlooks import PHASES, Outlooks
+from swingwatch.native.votes import within
 
 SURE_PCT = 95  # the least confidence at which an area is drawn on a side
 BLURRED = 0.2  # of an area's coherence with the others, which says nothing of its side
 _PHASORS = np.r_[0, np.exp(2j * np.pi * np.arange(255) / 255)].astype(np.complex64)
 LINEAR_UP_TO = 4  # times an amplitude that some honest area reaches
 _LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
-_NORMALS = np.column_stack([np.cos(_LINES_RAD), -np.sin(_LINES_RAD)])
+_NORMALS = np.column_stack([-np.sin(_LINES_RAD), np.cos(_LINES_RAD)])
 
 
 def amplitude_mhz(peak: Peak, hostile: int) -> float:
     """At most the upper quartile of the honest witnesses, if there are any."""
-    sizes = peak.votes[:, AMPLITUDE_MHZ]
-    return round(float(backed(sizes, hostile if len(sizes) > hostile else 0, share=0.25)), 3)
+    sizes = peak.ranked[AMPLITUDE_MHZ]
+    return round(backed_in_order(sizes, hostile if len(sizes) > hostile else 0, share=0.25), 3)
 
 
 def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
@@ -93,13 +94,17 @@ def quadrature(peak: Peak, hostile: int) -> float | None:
     """
     if len(peak.areas) - hostile < 3:
         return None  # so few lie near one line whatever the swing is
-    amplitudes, phases = peak.votes[:, AMPLITUDE_MHZ], peak.votes[:, PHASE_RAD]
-    off_mhz = _NORMALS @ (amplitudes * np.array([np.sin(phases), np.cos(phases)]))
-    np.abs(off_mhz, out=off_mhz)
-    surely_honest = len(amplitudes) - hostile
+    surely_honest = len(peak.areas) - hostile
     rank = surely_honest - 1 - surely_honest // 10
-    # Ranking is slow, so a few lines give a bound, and only those that match it are ranked.
-    bound_mhz = np.partition(off_mhz[::10], rank)[:, rank].min()
-    within = np.bitwise_count(np.packbits(off_mhz <= bound_mhz, axis=1)).sum(1)
-    least_mhz = float(np.partition(off_mhz[within > rank], rank)[:, rank].min())
+
+    def least_off_mhz(normals: Floats) -> float:
+        (off_mhz := abs(normals @ peak.phasors)).partition(rank)
+        return float(off_mhz[:, rank].min(initial=np.inf))
+
+    # Ranking is slow, so the best line so far gives a bound, and only those within it are ranked.
+    lines, least_mhz = _NORMALS, least_off_mhz(_NORMALS[::30])
+    for ranked in 1, len(lines):
+        within(lines, peak.phasors, least_mhz, counts := np.empty(len(lines), np.int64))
+        lines = lines[(-counts).argsort()[: np.count_nonzero(counts > rank)]]
+        least_mhz = min(least_mhz, least_off_mhz(lines[:ranked]))
     return round(least_mhz / max(amplitude_mhz(peak, hostile), 1e-9), 3)

@@ -11,6 +11,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 from typing import NamedTuple
 
 from swingwatch.config import Line
@@ -33,13 +34,14 @@ MAX_MARGIN = 100.0
 MAX_SOUGHT = 8  # swings in one record. Confirmed ones come first
 MAX_AREAS_WEIGHED = 64  # those with the largest flows. This bounds the delay
 _SIGN = {"out": 1, "in": -1}
+_RECENT = attrgetter("mw_rad_s")
 
 
-class SwingSize(NamedTuple):
-    """Both are 0 in an area that does not see the swing, and had a place to report it."""
+class SwingSizes(NamedTuple):
+    """By area. Both are 0 in one that does not see the swing, and had a place to report it."""
 
-    mw: float
-    over_ambient: float
+    mw: Mapping[int, float]
+    over_ambient: Mapping[int, float]
 
 
 @dataclass
@@ -116,7 +118,7 @@ def name_sources(
     reported: Mapping[int, bytes],
     lines: Lines,
     silent: Set[int] = frozenset(),
-    sizes_at: Callable[[float], Mapping[int, SwingSize]] = lambda hz: {},
+    sizes_at: Callable[[float], SwingSizes] = lambda hz: SwingSizes({}, {}),
 ) -> None:
     """Fills in the source of what is forced, sustained or growing. A ringdown has none.
 
@@ -131,39 +133,45 @@ def name_sources(
         hz = next((hz for hz in found if same_swing(hz, swing.frequency_hz)), swing.frequency_hz)
         if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
             flows = {area: _at(own, hz) for area, own in swings.items()}
-            is_cut = isinstance(swing, Notice) and not swing.confirmed and _is_cut(swings, hz)
+            is_cut = (
+                isinstance(swing, Notice) and not swing.confirmed and _is_cut(swings, flows, hz)
+            )
             found[hz] = None if is_cut else _source_among(flows, lines, silent, sizes_at(hz))
         if source := found.get(hz):
             swing.source, swing.source_areas = source, [source.area]
 
 
 def _at(swings: list[SwingFlows], hz: float) -> Flows:
-    near = [swing for swing in swings if same_swing(hz, swing.hz)]
-    return min(near, key=lambda swing: abs(swing.hz - hz)).flows if near else ()
+    flows: Flows = ()
+    least_hz = math.inf
+    for swing in swings:
+        if (gap_hz := abs(swing.hz - hz)) < least_hz and same_swing(hz, swing.hz):
+            flows, least_hz = swing.flows, gap_hz
+    return flows
 
 
-def _is_cut(swings: Mapping[int, list[SwingFlows]], hz: float) -> bool:
+def _is_cut(swings: Mapping[int, list[SwingFlows]], flows: Mapping[int, Flows], hz: float) -> bool:
     """Whether only some of the areas' readings of a swing match `hz`, as a liar can arrange."""
     inside = [each.hz for own in swings.values() for each in own if same_swing(hz, each.hz)]
     edges = (min(inside), max(inside)) if inside else ()
-    return any(_at(own, edge) for own in swings.values() if not _at(own, hz) for edge in edges)
+    return any(_at(own, edge) for area, own in swings.items() if not flows[area] for edge in edges)
 
 
 def _source_among(
-    flows: Mapping[int, Flows], lines: Lines, silent: Set[int], sizes: Mapping[int, SwingSize]
+    flows: Mapping[int, Flows], lines: Lines, silent: Set[int], sizes: SwingSizes
 ) -> Source | None:
     """An area sends no flows for a swing that it sees dying away, or that is too faint there."""
-    without_flows = {area: size.mw for area, size in sizes.items() if not flows.get(area)}
+    without_flows = {area: mw for area, mw in sizes.mw.items() if not flows.get(area)}
     source = find_source(flows, lines, {*silent, *filter(without_flows.get, without_flows)})
-    if source is None or source.area not in sizes:
+    if source is None or source.area not in sizes.mw:
         return source
-    if sizes[source.area].over_ambient < FAINT_OVER_AMBIENT:
+    if sizes.over_ambient[source.area] < FAINT_OVER_AMBIENT:
         # Areas that see nothing may carry as much of so faint a swing.
         wary = find_source(flows, lines, {*silent, *without_flows})
         if wary is None or wary.area != source.area:
             return None
     # One that swings more may be the source, or absorb what shows that the source is not metered.
-    is_outswung = max(without_flows.values(), default=0) > sizes[source.area].mw
+    is_outswung = max(without_flows.values(), default=0) > sizes.mw[source.area]
     return None if is_outswung and not source.corroborated else source
 
 
@@ -175,10 +183,10 @@ def find_source(
     A short circuit sends out energy too, but only once. So the last seconds and the whole span
     must each name the same area.
     """
-    if (source := _source_in_span(flows, lines, unheard)) is None:
+    if (source := _source_in_span(flows, lines, unheard, is_whole=False)) is None:
         return None
-    wholes = {area: tuple(map(_over_whole_span, own)) for area, own in flows.items()}
-    if (other := _source_in_span(wholes, lines, unheard)) is None or other.area != source.area:
+    other = _source_in_span(flows, lines, unheard, is_whole=True)
+    if other is None or other.area != source.area:
         return None
     source.margin = min(source.margin, other.margin)
     source.corroborated &= other.corroborated
@@ -192,12 +200,21 @@ def _over_whole_span(flow: Flow) -> Flow:
     return Flow(flow.terminal, flow.whole_mw_rad_s, flow.draws_power, error, bus=flow.bus)
 
 
-def _source_in_span(flows: Mapping[int, Flows], lines: Lines, unheard: Set[int]) -> Source | None:
+def _largest(flows: Flows, is_whole: bool) -> float:
+    wholes = (f.mw_rad_s if f.whole_mw_rad_s is None else f.whole_mw_rad_s for f in flows)
+    return max(map(abs, wholes if is_whole else map(_RECENT, flows)))
+
+
+def _source_in_span(
+    flows: Mapping[int, Flows], lines: Lines, unheard: Set[int], *, is_whole: bool
+) -> Source | None:
     """A current with no stated direction counts outwards. But an area that only draws power may be
     a plant whose currents are counted inwards, and the answer must not depend on which it is."""
-    sizes = {area: max(abs(flow.mw_rad_s) for flow in own) for area, own in flows.items() if own}
-    ranked = sorted(sizes, key=lambda area: (-sizes[area], area))
+    sizes = {area: _largest(own, is_whole) for area, own in flows.items() if own}
+    ranked = sorted(sorted(sizes), key=sizes.__getitem__, reverse=True)
     flows = {area: flows[area] for area in ranked[:MAX_AREAS_WEIGHED]}
+    if is_whole:
+        flows = {area: tuple(map(_over_whole_span, own)) for area, own in flows.items()}
     contradicted = {a for a, b in _balances(flows, lines, set()).items() if b.is_contradicted()}
     flows = {area: own for area, own in flows.items() if area not in contradicted}
     in_doubt = {

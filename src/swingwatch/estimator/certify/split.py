@@ -37,26 +37,27 @@ def _main_part(estimates: LocalEstimates) -> Flags:
     """
     means_hz = estimates.means_hz
     is_known = np.isfinite(means_hz).any(1)
-    parts = (
-        is_known & ~(abs(means_hz - _at_rank_hz(means_hz, share)) > SPLIT_HZ / 2).any(1)
-        for share in (1 / 2, 1 / 3, 2 / 3)
-    )
+    middles_hz = _at_ranks_hz(means_hz, 1 / 2, 1 / 3, 2 / 3)[..., None]
+    parts = np.asarray(is_known & ~(abs(means_hz.T - middles_hz) > SPLIT_HZ / 2).any(1))
     main = max(parts, key=np.count_nonzero)
     return np.asarray(main if 3 * main.sum() >= is_known.sum() else is_known)
 
 
-def _at_rank_hz(means_hz: Floats, share: float) -> Floats:
-    """[stretch]: the figure that has this share of the known ones below it."""
-    ranks = (share * np.isfinite(means_hz).sum(0)).astype(np.int64)
-    return np.sort(np.vstack([means_hz, [np.nan, np.nan]]), axis=0)[ranks, [0, 1]]
+def _at_ranks_hz(means_hz: Floats, *shares: float) -> Floats:
+    """[share, stretch]: the figure that has this share of the known ones below it."""
+    rising = np.full((2, len(means_hz) + 1), np.nan)
+    rising[:, :-1] = means_hz.T
+    rising.sort()
+    ranks = np.outer(shares, np.isfinite(rising).sum(1)).astype(np.int64)
+    return np.asarray(rising[[0, 1], ranks])
 
 
 @lru_cache(maxsize=1)
 def _from_main_hz(estimates: LocalEstimates) -> Floats:
     """[area, stretch], from the main part's median. 0 where it is unknown, or of another grid."""
-    main_hz = _at_rank_hz(estimates.means_hz[_main_part(estimates)], 1 / 2)
-    apart_hz = np.nan_to_num(estimates.means_hz - main_hz)
-    return np.asarray(apart_hz * (abs(apart_hz) < OTHER_GRID_HZ))
+    main_hz = _at_ranks_hz(estimates.means_hz.compress(_main_part(estimates), 0), 1 / 2)
+    apart_hz = estimates.means_hz - main_hz[0]
+    return np.where(abs(apart_hz) < OTHER_GRID_HZ, apart_hz, 0)
 
 
 def _main_median(estimates: LocalEstimates, figures: Floats) -> float:
@@ -72,6 +73,8 @@ def _offsets_hz(estimates: LocalEstimates) -> Floats:
     what the drift of its sensors' clocks explains, or a slow swing of its own.
     """
     earlier, later = _from_main_hz(estimates).T
+    if abs(later).max(initial=0) <= SPLIT_HZ:  # as in nearly every window
+        return np.zeros(len(later))
     side, newest_hz = np.sign(later), estimates.newest_hz
     swung_hz = _swung_hz(estimates)
     swung_hz += np.nan_to_num(_main_median(estimates, swung_hz))
@@ -86,8 +89,9 @@ def _offsets_hz(estimates: LocalEstimates) -> Floats:
 def _swung_hz(estimates: LocalEstimates) -> Floats:
     """[area]: the most that its own swings can leave in the mean of one stretch."""
     cycles = estimates.swings["hz"].astype(np.float64) * (MEAN_S + 1)
-    kept = np.sinc(cycles) + (np.sinc(cycles - 1) + np.sinc(cycles + 1)) / 2  # by a Hann taper
-    return np.asarray((estimates.swings["mhz"] * kept.clip(0) * (cycles < 2)).sum(1) / 1000)
+    kept, slow = np.zeros_like(cycles), cycles[is_slow := (cycles > 0) & (cycles < 2)]
+    kept[is_slow] = np.sinc(slow) + (np.sinc(slow - 1) + np.sinc(slow + 1)) / 2  # by a Hann taper
+    return np.asarray((estimates.swings["mhz"] * kept.clip(0)).sum(1) / 1000)
 
 
 def _may_be_clocks(estimates: LocalEstimates) -> Flags:

@@ -47,12 +47,12 @@ def with_unread_tones(
 
 def _sizes_mhz(estimates: LocalEstimates, too_few: int) -> Floats:
     """At each place, what more than `too_few` areas see."""
-    swings = estimates.swings[estimates.swings["hz"].any(1)]
-    every_hz, sizes_mhz = np.sort(swings["hz"], None), np.zeros(len(PLACES_HZ))
+    hz, mhz = (estimates.swings[name].T.copy() for name in ("hz", "mhz"))  # [slot, area]
+    every_hz, sizes_mhz = np.sort(hz, None), np.zeros(len(PLACES_HZ))
     below, up_to = (every_hz.searchsorted(PLACES_HZ + side * RESOLUTION_HZ) for side in (-1, 1))
     is_busy = up_to - below > too_few  # few places are, and the others are not worth ranking
-    is_there = abs(swings["hz"][..., None] - PLACES_HZ[is_busy]) < RESOLUTION_HZ / 2
-    sizes_mhz[is_busy] = backed((is_there * swings["mhz"][..., None]).max(1), too_few)
+    is_there = abs(hz - PLACES_HZ[is_busy, None, None]) < RESOLUTION_HZ / 2
+    sizes_mhz[is_busy] = backed((is_there * mhz).max(1).T, too_few)
     return np.nan_to_num(sizes_mhz)
 
 

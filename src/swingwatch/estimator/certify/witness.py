@@ -5,11 +5,19 @@ Frequencies are whole ticks, so that no tie is decided by rounding.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints, median_of
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
+from swingwatch.estimator.model import (
+    AMPLITUDE_MHZ,
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    PHASE_RAD,
+    fall_doubts,
+)
 from swingwatch.estimator.tuning.certify import (
     GUARD_HZ,
     OWN_HZ,
@@ -19,6 +27,7 @@ from swingwatch.estimator.tuning.certify import (
     REACH_BY_ERROR,
     REACH_HZ,
 )
+from swingwatch.native.votes import ranked
 
 TOLERANCE_HZ, TOLERANCE_PCT = 0.02, 1.0  # the bounds of P4
 TICK_HZ = 2e-4
@@ -40,7 +49,7 @@ class Box:
         return self.hz[0] <= hz <= self.hz[1] and self.pct[0] <= pct <= self.pct[1]
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)  # so that what is worked out from one can be cached by it
 class Peak:
     """A frequency that is the median of the votes cast at it: a candidate mode."""
 
@@ -49,9 +58,25 @@ class Peak:
     votes: Floats  # their local estimates, [voter, column]
     median_pct: float
 
-    @property
+    @cached_property
     def hz(self) -> float:
         return self.tick * TICK_HZ
+
+    @cached_property
+    def ranked(self) -> Floats:
+        """[column, rank], from the lowest, up to AMPLITUDE_MHZ. One sort serves every rule."""
+        return np.sort(self.votes.T[: AMPLITUDE_MHZ + 1])
+
+    @cached_property
+    def doubts(self) -> Floats:
+        """Each voter's doubt of a fall."""
+        return fall_doubts(self.votes)
+
+    @cached_property
+    def phasors(self) -> Floats:
+        """[real or imaginary, voter], in mHz."""
+        phases = self.votes[:, PHASE_RAD]
+        return np.asarray(self.votes[:, AMPLITUDE_MHZ] * np.array([np.cos(phases), np.sin(phases)]))
 
 
 @dataclass(frozen=True)
@@ -75,17 +100,19 @@ class Poll:
     """Every area's vote at every frequency."""
 
     def __init__(self, estimates: Floats) -> None:
-        areas, slots = np.nonzero(estimates[..., HZ])
-        ticks = np.rint(estimates[areas, slots, HZ] / TICK_HZ).astype(np.int64)
+        columns = estimates.T.reshape(estimates.shape[-1], -1)  # as `LocalEstimates` stores them
+        areas, slots = np.divmod(np.flatnonzero(estimates[..., HZ] != 0), estimates.shape[1])
+        places = slots * len(estimates) + areas
+        ticks = np.rint(columns[HZ][places] / TICK_HZ).astype(np.int64)
         order = (areas * _APART + ticks).argsort(kind="stable")
-        self._areas, self._estimates = areas, estimates[areas, slots[order]]  # [estimate, column]
+        self._areas, self._estimates = areas, columns.take(places[order], 1)  # [column, estimate]
         ticks = ticks[order]
         # Each estimate is its area's vote from `first` up to, but not including, `beyond`.
-        reach = _reach_ticks(self._estimates)
+        reach = _reach_ticks(self._estimates.T)
         self._first, self._beyond = ticks - reach, ticks + reach + 1
         handover, is_next = (ticks[:-1] + ticks[1:] + 1) // 2, areas[:-1] == areas[1:]
-        np.maximum(self._first[1:], handover, out=self._first[1:], where=is_next)
-        np.minimum(self._beyond[:-1], handover, out=self._beyond[:-1], where=is_next)
+        np.maximum(self._first[1:], handover * is_next, out=self._first[1:])
+        np.minimum(self._beyond[:-1], np.where(is_next, handover, _APART), out=self._beyond[:-1])
         size = int(ticks.max(initial=0)) + _MARGIN + 1
         begun, passed, ended = (
             np.bincount(np.maximum(edges, 0), minlength=size).cumsum()
@@ -109,11 +136,11 @@ class Poll:
         trap = self._trap(peak.tick, hostile + silent)
         if trap is None:
             return None
-        votes = self._dampings(np.arange(trap[0], trap[1] + 1))
-        if votes.turnout.min() <= max(2 * hostile, hostile + silent):
+        ticks = self._distinct(np.arange(trap[0], trap[1] + 1))
+        if (turnout := self._turnout[ticks]).min() <= max(2 * hostile, hostile + silent):
             return None
-        median_range = votes.spread((votes.turnout + hostile + silent) // 2)
-        range_ends = votes.spread((votes.turnout + silent - 1) // 2)
+        ranks = (turnout + hostile + silent) // 2, (turnout + silent - 1) // 2
+        median_range, range_ends = self._spreads(ticks, *ranks)
         box = Box(_allowed_hz(peak, trap), _allowed_pct(peak, median_range, range_ends))
         if box.hz[0] > box.hz[1] or box.pct[0] > box.pct[1]:
             return None
@@ -127,20 +154,30 @@ class Poll:
         ticks = np.arange(max(peak.tick - TOLERANCE_TICKS, 1), peak.tick + TOLERANCE_TICKS + 1)
         doubt = hostile + silent
         may_turn = (self._balance[ticks - 1] > -doubt) & (self._balance[ticks] <= doubt)
-        votes = self._dampings(ticks[may_turn & (self._turnout[ticks] > hostile)])
-        return votes.spread(np.minimum((votes.turnout + doubt) // 2, votes.turnout - 1))
+        ticks = self._distinct(ticks[may_turn & (self._turnout[ticks] > hostile)])
+        turnout = self._turnout[ticks]
+        return self._spreads(ticks, np.minimum((turnout + doubt) // 2, turnout - 1))[0]
 
-    def _dampings(self, ticks: Ints) -> "_Dampings":
+    def _distinct(self, ticks: Ints) -> Ints:
         """`ticks` rise. Of those with the same voters, one stands for all."""
-        ticks = ticks[np.diff(self._changes[ticks], prepend=-1) > 0]
-        touched = (self._first <= ticks[-1]) & (self._beyond > ticks[0])
-        cast = (self._first[touched] <= ticks[:, None]) & (self._beyond[touched] > ticks[:, None])
-        return _Dampings(self._estimates[:, DAMPING_PCT][touched], cast)
+        changes = self._changes[ticks]
+        return np.concatenate([ticks[:1], ticks[1:][changes[1:] > changes[:-1]]])
+
+    def _spreads(self, ticks: Ints, *ranks: Ints) -> list[tuple[float, float]]:
+        """Over the ticks, the least vote of each rank from the top and the most from the bottom."""
+        touched = ((self._first <= ticks[-1]) & (self._beyond > ticks[0])).nonzero()[0]
+        pct = self._estimates[DAMPING_PCT]
+        rising = touched[pct[touched].argsort()]
+        wanted = np.array([self._turnout[ticks] - 1 - ranks, ranks])
+        places = np.empty_like(wanted)
+        ranked(self._first[rising], self._beyond[rising], ticks, wanted, places)
+        lows, highs = pct[rising[places]]
+        return list(zip(lows.min(1).tolist(), highs.max(1).tolist(), strict=True))
 
     def _peak(self, tick: int) -> Peak:
         cast = ((self._first <= tick) & (self._beyond > tick)).nonzero()[0]
-        votes = self._estimates.take(cast, axis=0)
-        return Peak(tick, self._areas[cast], votes, median_of(votes[:, DAMPING_PCT]))
+        votes = self._estimates.take(cast, 1)
+        return Peak(tick, self._areas[cast], votes.T, median_of(votes[DAMPING_PCT]))
 
     def _trap(self, tick: int, doubt: int) -> tuple[int, int] | None:
         """The nearest ticks outside which, for a guard's width, the honest balance points in."""
@@ -153,26 +190,6 @@ class Poll:
 def _first_run(flags: Flags, length: int) -> int | None:
     start = flags.tobytes().find(b"\x01" * length)
     return None if start < 0 else start
-
-
-class _Dampings:
-    """The votes on damping at some ticks. `cast` is [tick, estimate]."""
-
-    def __init__(self, pct: Floats, cast: Flags) -> None:
-        self.turnout = np.count_nonzero(cast, axis=1)
-        order = np.argsort(pct)
-        self._pct, self._cast = pct[order], cast[:, order]
-
-    def spread(self, ranks: Ints) -> tuple[float, float]:
-        """Over the ticks, the least vote of this rank from the top and the most from the bottom."""
-        return float(self._at(self.turnout - 1 - ranks).min()), float(self._at(ranks).max())
-
-    def _at(self, ranks: Ints) -> Floats:
-        """A vote's place among all the estimates exceeds its rank by at most those not cast."""
-        first, last = ranks.min(), (ranks + len(self._pct) - self.turnout).max()
-        before = np.count_nonzero(self._cast[:, :first], axis=1)
-        counted = self._cast[:, first : last + 1].cumsum(1, dtype=np.int32)
-        return np.asarray(self._pct[first + (counted <= (ranks - before)[:, None]).sum(1)])
 
 
 def _allowed_hz(peak: Peak, trap: tuple[int, int]) -> tuple[float, float]:

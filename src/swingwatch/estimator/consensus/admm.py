@@ -30,7 +30,7 @@ class Consensus:
         self.inconsistent, self.outlying, self.contrary = np.zeros((3, areas), dtype=bool)
         self.moved_pct = np.inf
         self._constraints = constraints
-        self._proposals = np.zeros((areas, len(self.penalty)))
+        self._proposals = np.zeros((areas, len(self.penalty)), order="F")  # as numpy is faster
         self._answered = np.full(areas, -1)  # the newest round that each area answered
         self._duals = [np.zeros_like(self._proposals)]  # as sent in each round
         self._vectors = [self.vector]
@@ -75,7 +75,8 @@ class Consensus:
         steps = self._weigh(np.where(replied[:, None], self._proposals - self.vector, 0), trust)
         self.weights *= replied
         total = self.weights.sum()
-        vector = self.vector + (self.weights @ steps / total if total else 0)
+        # Row by row, as every release sums them, so that a replay reaches the same targets.
+        vector = self.vector + (self.weights @ steps.copy("C") / total if total else 0)
         vector = self._constraints.constrain(vector)
         self._duals.append(np.where(replied[:, None], self.vector + steps - vector, 0))
         self._vectors.append(vector)

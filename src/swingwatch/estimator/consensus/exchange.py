@@ -18,7 +18,8 @@ class Exchange:
     def __init__(self, plan: bytes, rows: Mapping[int, int], reports: Mapping[int, bytes]) -> None:
         """`reports` may grow. `rows` gives each area's place in the roster."""
         self._plan, self._rows, self._reports = plan, rows, reports
-        self._targets: list[list[bytes]] = []  # by round, then by row
+        self._targets: list[bytes] = []  # by round: every row's, end to end
+        self._size = 2 * len(plan)  # of a target
         self._sizes = [(1 + probes) * (TAG_BYTES + len(plan)) for probes in range(MAX_PROBES + 1)]
         self._seeds: dict[int, int] = {}
         self._pending: Replies = {}
@@ -31,14 +32,17 @@ class Exchange:
         self._targets.append(encode_targets(points, penalty))
 
     def targets(self, asked: Iterable[int]) -> dict[int, bytes]:
-        latest, rows = self._targets[-1], self._rows
-        return {area: latest[rows[area]] for area in asked if area in self._reports}
+        latest, size, rows = self._targets[-1], self._size, self._rows
+        starts = ((area, size * rows[area]) for area in asked if area in self._reports)
+        return {area: latest[start : start + size] for area, start in starts}
 
     def accept(self, area: int, round_: int, reply: bytes) -> None:
         if area in self._reports and 0 <= round_ < len(self._targets):
             if (seed := self._seeds.get(area)) is None:
                 seed = self._seeds[area] = tag_seed(self._reports[area], self._plan)
-            tag = crc32(self._targets[round_][self._rows[area]], seed).to_bytes(TAG_BYTES, "little")
+            start = self._size * self._rows[area]
+            target = self._targets[round_][start : start + self._size]
+            tag = crc32(target, seed).to_bytes(TAG_BYTES, "little")
             if reply.startswith(tag):
                 if len(reply) not in self._sizes:
                     reply = tag + b"\xff" * len(self._plan)  # NaN
@@ -56,8 +60,8 @@ class Exchange:
         """
         layout = np.dtype([("tag", f"V{TAG_BYTES}"), ("vector", "<f8", (len(self._plan) // 8,))])
         for round_, by_area in sorted(replies.items()):
-            rows = np.array([self._rows[area] for area in by_area])
-            counts = np.array([len(reply) for reply in by_area.values()]) // layout.itemsize
+            rows = np.fromiter(map(self._rows.__getitem__, by_area), np.int64)
+            counts = np.fromiter(map(len, by_area.values()), np.int64) // layout.itemsize
             vectors = np.frombuffer(b"".join(by_area.values()), layout)["vector"]
             firsts = counts.cumsum() - counts
             for probe in range(counts.max() - 1):

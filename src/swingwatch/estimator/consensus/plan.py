@@ -61,10 +61,11 @@ def encode_reply(report: bytes, plan: bytes, target: bytes, vector: Floats) -> b
     return reply_tag(report, plan, target) + vector.astype("<f8").tobytes()
 
 
-def encode_targets(points: Floats, penalty: Floats) -> list[bytes]:
-    """One for each row of `points`."""
-    table = np.hstack([points, np.broadcast_to(penalty, points.shape)]).astype("<f8")
-    return list(table.view(f"V{table[0].nbytes}").ravel().tolist())
+def encode_targets(points: Floats, penalty: Floats) -> bytes:
+    """One for each row of `points`, end to end."""
+    table = np.empty((len(points), 2, len(penalty)), "<f8")
+    table[:, 0], table[:, 1] = points, penalty
+    return table.tobytes()
 
 
 def split_target(target: bytes) -> tuple[Floats, Floats]:

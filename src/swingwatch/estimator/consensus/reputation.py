@@ -39,7 +39,7 @@ def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags, hostil
             total[areas] += deviations
             worst[areas] = np.maximum(worst[areas], deviations)
     calms = (worst > CALMS_ONE_MODE) | (total > CALMS_ALL_MODES * np.sqrt(votes))
-    change = np.select([(votes == 0) | ~judged, calms], [UNJUDGED, CALMING], AGREEING)
+    change = np.where((votes > 0) & judged, np.where(calms, CALMING, AGREEING), UNJUDGED)
     return np.asarray(suspicion + change).clip(0, MOST)
 
 

@@ -62,34 +62,36 @@ class Reciprocity:
     """
 
     def __init__(self, areas: int, size: int) -> None:
-        self._replies = np.full((2, areas, size), np.nan)  # each area's last two
+        # Each area's last two. They are [reply, coefficient, area]: numpy is slow along short rows.
+        self._replies = np.full((2, size, areas), np.nan)
         self._gradients = self._replies.copy()
         self._curvatures = self._replies[0].copy()  # between those two
 
     def broken(self, areas: Ints, replies: Floats, gradients: Floats) -> Flags:
-        steps, changes = replies - self._replies[:, areas], gradients - self._gradients[:, areas]
-        work = np.einsum("kap,lap->kla", steps, changes)
-        too_stiff = (changes**2).sum(2) - work[(0, 1), (0, 1)]
-        scale = 1 + (replies**2).sum(1) + (steps[0] ** 2).sum(1)
-        self._replies[:, areas] = replies, self._replies[0, areas]
-        self._gradients[:, areas] = gradients, self._gradients[0, areas]
-        self._curvatures[areas] = _curvatures_along(steps[0], changes[0])
+        replies, gradients = replies.T.copy(), gradients.T.copy()
+        old_replies, old_gradients = self._replies.take(areas, 2), self._gradients.take(areas, 2)
+        steps, changes = replies - old_replies, gradients - old_gradients
+        too_stiff = (changes * (changes - steps)).sum(1)
+        askew = (steps[0] * changes[1] - steps[1] * changes[0]).sum(0)
+        allowed = ROUNDING * (1 + (replies**2 + steps[0] ** 2).sum(0))
+        self._replies[..., areas] = replies, old_replies[0]
+        self._gradients[..., areas] = gradients, old_gradients[0]
+        self._curvatures[:, areas] = _curvatures_along(steps[0], changes[0])
         # Where a reply is still missing the faults are NaN, which exceeds nothing.
-        faults = np.vstack([too_stiff, abs(work[0, 1] - work[1, 0])])
-        return np.asarray((faults > ROUNDING * scale).any(0))
+        return np.asarray((too_stiff > allowed).any(0) | (abs(askew) > allowed))
 
     def slopes_at(self, vector: Floats) -> Floats:
         """Each area's gradient there, or 0 if it has not replied.
 
         A pull gets there too, but only after many rounds if the penalty is small.
         """
-        ahead = _or_zero(self._curvatures) * (vector - self._replies[0])
-        return _or_zero(self._gradients[0] + ahead)
+        ahead = _or_zero(self._curvatures) * (vector[:, None] - self._replies[0])
+        return _or_zero(self._gradients[0] + ahead).T
 
     def replies_to(self, targets: Floats, penalty: Floats) -> Floats:
         """What each area would reply. The row of one that has not replied twice is NaN."""
         slopes_at_zero = self._gradients[0] - self._curvatures * self._replies[0]
-        return np.asarray((penalty * targets - slopes_at_zero) / (penalty + self._curvatures))
+        return np.asarray((penalty * targets - slopes_at_zero.T) / (penalty + self._curvatures.T))
 
 
 def _or_zero(values: Floats) -> Floats:
@@ -98,5 +100,6 @@ def _or_zero(values: Floats) -> Floats:
 
 def _curvatures_along(steps: Floats, changes: Floats) -> Floats:
     """One for each mode, from how far a reply moved and how its gradient changed."""
-    work, length = (sum(np.split(both, 2, axis=1)) for both in (steps * changes, steps**2))
-    return np.tile(np.clip(work / (length + ROUNDING**2), 0, 1), 2)
+    halves = np.array([steps * changes, steps**2]).reshape(2, 2, len(steps) // 2, -1)
+    work, length = halves[:, 0] + halves[:, 1]
+    return np.concatenate([(work / (length + ROUNDING**2)).clip(0, 1)] * 2)

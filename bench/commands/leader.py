@@ -30,6 +30,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--areas", type=int, default=400)
     add("--seed", type=int, default=1000)
+    add("--scenario", default=SCENARIO)
+    add("--standbys", action="store_true", help="each area has one, which rests. Not with --live")
     add("--cycles", type=int, default=2, help=f"of {CYCLE_S} s, with one ringdown each")
     add("--keep", type=Path, metavar="FOLDER", help="keep the areas' fits here, for the next run")
     add("--tail", type=float, default=0.06, metavar="S", help="for the last tenth of the reports")
@@ -39,18 +41,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> None:
-    crowd = Crowd(fit_all(options.areas, options.seed, options.keep), options.seed, options.tail)
+    cycles = fit_all(options.areas, options.seed, options.keep, options.scenario)
+    crowd = Crowd(cycles, options.seed, options.tail, options.scenario)
     gc.freeze()  # the fits are no part of a coordinator
     (_live if options.live else _replay)(crowd, options)
 
 
 def _replay(crowd: Crowd, options: argparse.Namespace) -> None:
     gc.set_threshold(OBJECTS_BEFORE_COLLECTING)
-    replay = Replay(crowd, options.areas, is_timed=not options.exact)
+    replay = Replay(crowd, options.areas, not options.exact, options.standbys)
     replay.run(SETTLE_S + options.cycles * CYCLE_S)
     firsts = [record for record in replay.records if has_deadline(record)]
     firsts = firsts[-options.cycles * CYCLE_S // 2 - 1 : -1]
-    answered = [record for record in firsts if record.modes]
+    answered = [record for record in firsts if record.modes] or firsts  # as on a quiet grid
     print(f"{'mean ms of processor time':<26}{len(answered):4} answered{len(firsts):6} in all")
     for stages in [*([stage] for stage in STAGES), STAGES[1:-1], STAGES]:
         name = stages[0] if len(stages) == 1 else f"{stages[0]} to {stages[-1]}"[:25]
@@ -68,7 +71,7 @@ def _replay(crowd: Crowd, options: argparse.Namespace) -> None:
 
 def _live(crowd: Crowd, options: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory(prefix="swingwatch-") as scratch:
-        stage = Stage(Path(scratch), options.areas, SCENARIO, options.seed)
+        stage = Stage(Path(scratch), options.areas, options.scenario, options.seed)
         stage.replay_areas(crowd, processes=2)
         stage.keep_timeline()
         context = stage.context

@@ -10,6 +10,7 @@ from pathlib import Path
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.estimator.area.monitor import Monitor
@@ -48,12 +49,13 @@ Cycle = list[LocalFit | None]  # one area's fit of each window
 
 
 @cache
-def _simulation(areas: int, seed: int) -> Simulation:
-    return Simulation.of(load_scenario(SCENARIO), areas, seed, origin_s=0)
+def _simulation(scenario: str, areas: int, seed: int) -> Simulation:
+    return Simulation.of(load_scenario(scenario), areas, seed, origin_s=0)
 
 
-def _cycle(areas: int, seed: int, area: int) -> Cycle:
-    world, monitor, turns = _simulation(areas, seed).world, Monitor(areas=areas), Turns(area, areas)
+def _cycle(scenario: str, areas: int, seed: int, area: int) -> Cycle:
+    world = _simulation(scenario, areas, seed).world
+    monitor, turns = Monitor(areas=areas), Turns(area, areas)
     fits = []
     for end in range(CYCLE_S - 4 * STEP_S, ENDS.stop, STEP_S):
         samples = world.samples(area, end - SPAN_S, end)
@@ -62,31 +64,33 @@ def _cycle(areas: int, seed: int, area: int) -> Cycle:
     return fits[-len(ENDS) :]
 
 
-def fit_all(areas: int, seed: int, folder: Path | None = None) -> list[Cycle]:
+def fit_all(
+    areas: int, seed: int, folder: Path | None = None, scenario: str = SCENARIO
+) -> list[Cycle]:
     """They are kept in `folder`, and read from there the next time."""
     if areas > MOST_FITTED:
-        return list(islice(cycle(fit_all(MOST_FITTED, seed, folder)), areas))
-    path = folder and folder / f"{SCENARIO}-{areas}-{seed}.pickle"
+        return list(islice(cycle(fit_all(MOST_FITTED, seed, folder, scenario)), areas))
+    path = folder and folder / f"{scenario}-{areas}-{seed}.pickle"
     if path and path.exists():
         return list(pickle.loads(path.read_bytes()))
-    _simulation(areas, seed)  # once, for all the workers
+    _simulation(scenario, areas, seed)  # once, for all the workers
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        cycles = list(pool.map(partial(_cycle, areas, seed), range(areas), chunksize=8))
+        cycles = list(pool.map(partial(_cycle, scenario, areas, seed), range(areas), chunksize=8))
     if path:
         path.write_bytes(pickle.dumps(cycles))
     return cycles
 
 
 class Crowd:
-    """It offers no late swings, and has no ambient votes."""
+    """It offers no late swings, and has no ambient votes. Its standbys rest, even when called."""
 
-    def __init__(self, cycles: Sequence[Cycle], seed: int, tail_s: float) -> None:
+    def __init__(
+        self, cycles: Sequence[Cycle], seed: int, tail_s: float, scenario: str = SCENARIO
+    ) -> None:
         """Nine tenths of the areas report within BULK_S, and the rest up to `tail_s` later."""
         self._tail_s, self._chance = tail_s, Random(seed)
-        self._cycles, self._scripts = (
-            cycles,
-            scripts(_simulation(min(len(cycles), MOST_FITTED), seed)),
-        )
+        self._cycles = cycles
+        self._scripts = scripts(_simulation(scenario, min(len(cycles), MOST_FITTED), seed))
         self._respondents: dict[int, dict[int, Respondent]] = {}  # by end, then by area
         self._addressees: dict[tuple[str, int], Addressee] = {}
 
@@ -112,6 +116,11 @@ class Crowd:
         health = Health(SENSORS, SENSORS, streams=[Delivery(f"area-{area}", 20, 100.0)])
         health.settings_version, health.nominal_hz, health.fingerprints = 1, 60, prints
         return WindowClosed(end, report, end, end - 1 / 30, None, health)
+
+    def resting(self, first: WindowClosed) -> WindowClosed:
+        """What the standby says, beside the first half's message."""
+        first.whole_sensors = SENSORS
+        return replace(first, report=b"", is_resting=True)
 
     def address(self, coordinator: str, area: int, said: WindowClosed) -> WindowClosed:
         said.mailbox = self._addressees[coordinator, area].mailbox

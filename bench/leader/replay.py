@@ -37,20 +37,23 @@ _decode = msgspec.msgpack.Decoder(FromArea).decode
 
 
 class Replay:
-    def __init__(self, crowd: Crowd, areas: int, is_timed: bool = False) -> None:
+    def __init__(
+        self, crowd: Crowd, areas: int, is_timed: bool = False, standbys: bool = False
+    ) -> None:
         """The leader's computing moves the clock only if `is_timed`. Otherwise each run gives the
         same records."""
         self.records: list[Record] = []
         self.appended_at_s: dict[int, float] = {}  # by end, of its first version
         self.used: defaultdict[int, Counter[str]] = defaultdict(Counter)  # by end, then by stage
         self._crowd, self._areas, self._is_timed, self._chance = crowd, areas, is_timed, Random(0)
-        self._machine = Coordinator(NAME, lay_out(areas, "127.0.0", 0))
+        self._machine = Coordinator(NAME, lay_out(areas, "127.0.0", 0, standbys))
+        self._has_standbys = standbys
         self._now_s, self._poll_at_s, self._head = START_S - 1.0, -inf, Head()
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._numbers, self._stage = count(), STAGES[-1]
-        for area in range(areas):
-            crowd.link_up(NAME, area, area.to_bytes(8))
-            self._machine.area_linked(area, self._now_s)
+        for half in range(-areas * standbys, areas):
+            crowd.link_up(NAME, half, half.to_bytes(8, signed=True))
+            self._machine.area_linked(half, self._now_s)
         self._at(START_S - EARLY_S, self._close)
         self._at(START_S + 0.3, self._tell_status)
 
@@ -81,9 +84,13 @@ class Replay:
     def _close(self) -> None:
         end, self._stage = latest_end(self._now_s + 2 * EARLY_S), STAGES[0]
         for area in range(self._areas):
-            said = self._crowd.address(NAME, area, self._crowd.closed(area, end))
-            said.wall_s = said.steady_s = at_s = end + self._crowd.lag_s()
-            self._at(at_s, partial(self._deliver, area, _encode(said)))
+            halves = {area: self._crowd.closed(area, end)}
+            if self._has_standbys:
+                halves[~area] = self._crowd.resting(halves[area])
+            for half, said in halves.items():
+                said.wall_s = said.steady_s = at_s = end + self._crowd.lag_s()
+                payload = _encode(self._crowd.address(NAME, half, said))
+                self._at(at_s, partial(self._deliver, half, payload))
         self._at(end + STEP_S - EARLY_S, self._close)
 
     def _tell_status(self) -> None:

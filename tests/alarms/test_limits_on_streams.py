@@ -86,6 +86,16 @@ def test_a_load_that_switches_is_not_taken_for_a_held_one(hz):
     assert watch(run, band=(0.8 * hz, 1.2 * hz))[0].size == pytest.approx(38, rel=0.1)
 
 
+@pytest.mark.parametrize("rows", [30, 15, 6])
+@pytest.mark.parametrize("mw", [0, 8])
+def test_qg4_a_load_that_steps_to_a_beat_is_watched_at_every_frequency(rows, mw):
+    steps = np.random.default_rng(1).normal(0, 60, 1800 // rows).repeat(rows)
+    (values := pmu(1.4, mw))[2] += steps / 0.3
+    size, _ = watch(stream(values), band=(1, 5))
+    assert size.up_to_hz == 15
+    assert size.size > 12
+
+
 @pytest.mark.parametrize("unit, quantity", [("MW", 2), ("MW", 0), ("%", 0)])
 @pytest.mark.parametrize("factor", [0, 0.5, 3], ids=["zeros", "dips", "spikes"])
 def test_ni3_lost_and_spiking_values_are_no_swing(unit, quantity, factor):

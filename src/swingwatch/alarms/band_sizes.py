@@ -12,6 +12,7 @@ from typing import NamedTuple
 from zlib import crc32
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from swingwatch.arrays import (
     LEAD_S,
@@ -38,6 +39,7 @@ EDGE_CYCLES = 0.1  # in the span. Noise moves a tone's frequency by less than th
 INSIDE = 1e-6  # so that the wire's rounding leaves a tone in its band
 NEAR_HALF = 0.45  # of a beat. A faster swing may itself be what keeps that beat
 LEAST_PULSES, PULSE_FRAMES, ON_THE_BEAT = 6, 1.5, 0.75  # the last is a share of their gaps
+RESTS_WITHIN = 1e-4  # of its value, which allows for the rounding of phasors
 TONES = 4  # the largest of a band, which are told apart so that one can be shelved
 LARGEST = 1e6
 FIELDS = {"MW": "mw", "Mvar": "mvar", "%": "voltage_kv"}  # of `Readings`, by unit
@@ -91,7 +93,7 @@ def measure(
         return None
     values = bridged(values, known)
     beat_hz = float(value_rates(values[None, known.argmax() :], rate)[0])
-    is_guessed = beat_hz < 0.9 * min(rate, stated_rate)
+    is_guessed = beat_hz < 0.9 * min(rate, stated_rate) and not _steps(values, rate / beat_hz)
     own_rate = beat_hz if is_guessed else min(rate, stated_rate)
     are_held = own_rate < rate and is_held(values, own_rate, rate)
     taper = hann(len(values := values[-count:]))
@@ -122,6 +124,18 @@ def measure(
     hz, squares = within[inside], squares[inside]
     tones = [(float(hz[at]), math.sqrt(squares[at])) for at in np.argsort(-squares)[:TONES]]
     return BandSize(end, math.sqrt(squares.sum()), own_rate / 2, tones)
+
+
+def _steps(values: Floats, rows_a_beat: float) -> bool:
+    """True if the beat is a load's own steps, so that every row is a measurement.
+
+    A slow source either jumps and rests, or moves along lines. A load jumps and goes on moving.
+    """
+    changes = np.diff(values)
+    if np.quantile(abs(changes), 1 / 3) <= RESTS_WITHIN * abs(values).mean():
+        return False
+    jumps = changes - median_filter(changes, int(rows_a_beat) | 1)
+    return bool(jumps @ jumps > changes @ changes / 2)
 
 
 class BandMeter:

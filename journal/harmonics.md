@@ -40,6 +40,6 @@ The rule only withholds, so P4 holds as before. It changes no notice, so P6 does
 
 ## What it does not mend
 
-A true mode that lies at the harmonic, with the same damping and a small size, is lost while its parent is loud. The parent may be about a point better damped, and then [neither raises an alarm](bugs/qg5-weak-mode-passes-as-harmonic.md).
+A true mode that lies at the harmonic, with the same damping and a small size, is lost while its parent is loud. The parent may be about half a point better damped, and then [neither raises an alarm](bugs/qg5-weak-mode-passes-as-harmonic.md).
 
 A swing that nearly parts the grid changes its frequency by 4% within a window. Its own figure is then often withheld, and only a range and the notices tell of it.

@@ -7,6 +7,14 @@ With 4.0% in place of 4.3%, three of three grids had their alert, 0 to 4 s later
 
 **Cause.** A harmonic may read half a point and two errors under its parent's damping. The parent can then be over the alert's limit while the mode is under it.
 
-**Open.** No fix has been tried. Publishing every such reading under 5% would bring back false alarms at the harmonics of barely healthy modes.
+**Fix.** A harmonic may now read only 1.5 errors under its parents' damping. That limit comes from 1,594 readings of harmonics on nonlinear grids, of which 99% lay within 0.8 error and the lowest lay at 1.46. The half point was never needed. A reading within 0.008 Hz of the exact sum keeps it, with a smaller allowance for errors.
 
-**Tests.** `tests/known/test_steps_and_harmonics.py`.
+| On new seeds | Before | Now |
+|---|---|---|
+| 40 grids with a mode of 3.9 to 4.7% at twice a loud one of 5.1 to 6.2%: that mode alarms | 24 | 29 |
+| Its published figures | 196 | 268 |
+| 120 severe faults on nonlinear grids, a third of them at 4.5 to 6.5%: harmonics that the old limit caught and the new one does not | | None of about 1,500 |
+
+**What is left.** A mode whose damping is within about 0.6 point, or 1.5 errors, of its parent's reads just as a harmonic does. Publishing it would bring back [NE3](ne3-harmonic-published-as-a-mode.md) at the harmonics of barely healthy modes.
+
+**Tests.** `test_qg5_*` in `tests/estimator/certify/test_harmonics.py`.

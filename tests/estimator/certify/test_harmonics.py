@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy import signal
 from support.estimates import fit_of, verdicts_of
 from support.stories import analyzed
 from support.tracks import AREAS, FAULT, HOSTILE, QUIET
@@ -73,3 +74,20 @@ def test_ne3_a_severe_fault_gives_no_figure_and_no_alarm_at_its_harmonic(tmp_pat
         orders = {round(each.frequency_hz / mode_hz, 1) for each in told}
         assert 1 in orders
         assert not orders & {1.9, 2}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("loud_hz", [0.21, 0.25])
+def test_qg5_a_weak_mode_at_twice_a_healthy_one_is_published(loud_hz):
+    rng, times = np.random.default_rng(6), np.arange(2700) / 30
+    since_s, hz = np.maximum(times - 40, 0), rng.normal(60, 5e-4, (10, len(times)))
+    for order, (mode_hz, damping, size_hz) in enumerate(
+        [(loud_hz, 0.055, 0.2), (0.5, 0.043, 0.03)]
+    ):
+        pole = 2 * np.pi * mode_hz * (1j - damping)
+        ambient = signal.lfilter([1], [1, -np.exp(pole / 30)], rng.normal(size=len(times))).real
+        swing = 1e-3 * ambient / ambient.std() + size_hz * np.exp(pole * since_s).imag
+        hz += np.outer(np.cos(np.pi * (order + 1) * (np.arange(10) + 0.5) / 10 + 0.2), swing)
+    table = {"time (s)": times} | {f"S{n} (Hz)": own for n, own in enumerate(hz)}
+    modes = (mode for each in swingwatch.analyze(table, jobs=1).records for mode in each.modes)
+    assert any(abs(mode.frequency_hz - 0.5) < 0.02 and mode.damping_pct < 5 for mode in modes)

@@ -17,7 +17,12 @@ from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.certify.shape import amplitude_mhz
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import PHASE_RAD
-from swingwatch.estimator.tuning.certify import HARMONIC_MATCHES, MOST_IN_STEP, THIRD_FAINTER
+from swingwatch.estimator.tuning.certify import (
+    HARMONIC_ERRORS,
+    HARMONIC_MATCHES,
+    MOST_IN_STEP,
+    THIRD_FAINTER,
+)
 
 Sized = tuple[Candidate, float]  # with its mHz
 
@@ -42,10 +47,11 @@ def _is_made_by(parents: tuple[Sized, ...], candidate: Candidate, mhz: float, ho
     parents_pct = max(each.error_pct for each, _ in parents)
     for most_share, within_hz, (below_pct, above_pct), errors, at_any_phase in HARMONIC_MATCHES:
         error_pct = math.hypot(errors[0] * candidate.error_pct, errors[1] * parents_pct)
+        below, above = (count * error_pct for count in HARMONIC_ERRORS)
         if (
             share < most_share
             and abs(peak.hz - hz) < within_hz + error_pct / 100 * hz
-            and -below_pct - 2 * error_pct < peak.median_pct - pct < above_pct + 2 * error_pct
+            and -below_pct - below < peak.median_pct - pct < above_pct + above
             and (at_any_phase or len(parents) > 2 or not _is_in_step(peak, peaks, hostile))
         ):
             return True

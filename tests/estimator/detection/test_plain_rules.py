@@ -4,7 +4,9 @@ import math
 
 import numpy as np
 import pytest
+from scipy import signal
 
+import swingwatch
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ
 from swingwatch.estimator.area.detection import kinds
@@ -55,6 +57,23 @@ def test_ne2_a_swing_that_is_large_on_average_warns_although_it_dips(warned):
 
 def test_a_swing_that_is_large_only_at_times_does_not_warn(warned):
     assert not warned(-9, [[(1.3, mhz)] for mhz in [30, 22, 15, 12, 14] * 30])
+
+
+def test_qg6_modes_that_take_turns_at_being_large_do_not_add_up(warned):
+    turns = [(30, 14, 12), (26, 17, 8), (12, 30, 14), (10, 12, 30), (16, 15, 14)] * 16
+    assert not warned(-9, [[*zip((0.6, 0.72, 0.86), mhz, strict=True)] for mhz in turns])
+
+
+def test_a_mode_that_is_large_on_average_warns_although_its_neighbour_is_often_larger(warned):
+    turns = [(40, 12), (34, 8), (12, 16), (30, 9), (14, 17)] * 16
+    told = warned(-9, [[*zip((0.8, 1.0), mhz, strict=True)] for mhz in turns])
+    assert {hz for _, hz, _ in told} == {0.8}
+
+
+def test_a_swing_that_is_large_on_average_warns_although_it_strays_and_dips(warned):
+    course = 0.8 * 1.2 ** np.sin(np.arange(60) / 4)
+    told = warned(-9, [[each] for each in zip(course, [30, 28, 15, 14, 28] * 12, strict=True)])
+    assert {at for at, _, _ in told} >= set(range(45, 60))
 
 
 def test_one_huge_ringdown_does_not_make_a_swing_large_on_average(warned):
@@ -144,3 +163,18 @@ def test_ne2_a_large_swing_is_not_learnt_as_the_ambient_level():
     mhz = ambient_mhz(200, rng, noise_mhz=0.3) + 26 * rung_by_noise_mhz(200, 1.6, 2.2, rng)
     late = [fit.swings for end, fit in watch(mhz, Monitor(areas=10)) if end > 140]
     assert sum(swings["kind"].any() for swings in late) > len(late) / 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("rms_hz", [0.008, 0.012])
+def test_qg6_loud_healthy_modes_are_not_sustained(rms_hz):
+    rng, times = np.random.default_rng(9), np.arange(7200) / 30
+    hz = rng.normal(60, 5e-4, (10, len(times)))
+    for order, mode_hz in enumerate([0.6, 0.75, 0.9]):
+        pole = np.exp(2 * np.pi * mode_hz * (1j - 0.08) / 30)
+        swing = signal.lfilter([1], [1, -pole], rng.normal(size=len(times))).real
+        shape = np.cos(np.pi * (order + 1) * (np.arange(10) + 0.5) / 10 + 0.2)
+        hz += np.outer(shape, rms_hz * swing / swing.std())
+    table = {"time (s)": times[:3900]} | {f"S{n} (Hz)": own[:3900] for n, own in enumerate(hz)}
+    notices = (each for own in swingwatch.analyze(table, jobs=1).records for each in own.notices)
+    assert sum(each.kind == "sustained" for each in notices) < 5  # which an alarm needs

@@ -22,6 +22,8 @@ LARGE_FOR_S, LARGE_FOR_CYCLES = 30, 12
 STRAY_FACTOR, DIPS = 1.5, 2
 # And so is one whose mean size is large over both of these: journal/plain-rules-for-swings.md.
 MEAN_OVER_S, MEAN_OVER_CYCLES = 90, 60
+# One swing's frequency keeps within this factor from window to window, in all but that share.
+KEPT_FACTOR, MOST_JUMPS = 1.12, 0.22
 # In shares of the large size. It must still have the first. No window counts for more than the
 # second, so that one huge ringdown cannot fill the mean.
 LEAST_OF_LARGE, MOST_OF_LARGE = 0.5, 2.5

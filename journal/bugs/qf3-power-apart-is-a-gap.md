@@ -6,6 +6,6 @@
 
 **Cause.** A meter with no frequency has an empty row among its area's frequencies. If the area has any frequency, the records count that row in `unwatched_sensors`, as they did in b56f6088. Since [NU4](nu4-blank-station-is-no-gap.md), a study lists such spells as gaps.
 
-**Open.** The readings would have to say which rows have no frequency by design, so that the monitor can leave them out of its count. That was not tried.
+**Fix.** A recording's readings now name the rows that no file gives a frequency, and the monitor leaves those out of its count. Such a row still counts while its line or its voltage has no values. So does a station whose frequency is in another file.
 
-**Test.** `test_qf3_*` in `tests/known/test_power_apart.py`.
+**Tests.** `tests/study/test_power_apart.py`.

@@ -204,7 +204,7 @@ class Recording:
             for own in source.at_own_rates(rows, start_s, end_s) if is_there else ():
                 of_sensors, of_lines = own.places or (range(len(sensors)), range(len(lines)))
                 places = [sensors[at] for at in of_sensors], [lines[at] for at in of_lines]
-                yield replace(own, places=places)
+                yield replace(own, places=places, meters=_meters(own, places[0], self._rows[area]))
 
     def describe(self) -> list[str]:
         """What was understood, for a user to check."""
@@ -262,6 +262,19 @@ def open_recording(
 def _copies_among(rows: list[Row]) -> list[Row]:
     names = {folded(row.station) for row in rows if not row.sensor.same_as}
     return [row for row in rows if row.sensor.same_as and folded(row.sensor.same_as) in names]
+
+
+def _meters(own: Readings, places: list[int], rows: list[Row]) -> list[int]:
+    """Those of these rows that no file gives a frequency, and that measure a line or a voltage."""
+    return [
+        place
+        for at, place in enumerate(places)
+        if all(source.sensors[index].is_extra for source, index in rows[place].parts)
+        and (
+            own.stations[at] in own.owners
+            or (own.voltage_kv is not None and np.isfinite(own.voltage_kv[at]).any())
+        )
+    ]
 
 
 def _has_frequency(row: Row) -> bool:

@@ -14,7 +14,7 @@ from swingwatch.config.halves import standbys_in
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
 from swingwatch.nodes.area_samples import AreaSamples
-from swingwatch.protocol.messages import Checkpoint, Reply, Subject, Target
+from swingwatch.protocol.messages import Checkpoint, Health, Reply, Subject, Target
 from swingwatch.protocol.pairs import WHOLE_S
 from swingwatch.protocol.timing import latest_end
 
@@ -45,11 +45,11 @@ def statuses(cluster):
     return cluster.leader().machine.status(cluster.leader().steady_s).areas
 
 
-def swinging(hz=1.9, mhz=40, mw=0):
+def swinging(hz=1.9, mhz=40, mw=0, kind="growing"):
     swings = np.zeros(1, SWING)
     swings["mw"] = mw
     swings["hz"], swings["width_hz"], swings["mhz"], swings["over_ambient"] = hz, 0.02, mhz, 50
-    swings["kind"], swings["log_odds"] = SWING_KINDS.index("growing"), 0.1
+    swings["kind"], swings["log_odds"] = SWING_KINDS.index(kind), 0.1
     swings["damping_pct"], swings["image_hz"] = -0.8, np.nan
     return Participant(LocalFit("quiet", swings=swings))
 
@@ -365,3 +365,56 @@ def test_a_new_leader_names_the_half_whose_report_its_record_holds():
     assert not old.machine._term.attempt.reports.standbys
     assert record.solver.coordinator != old.name and standbys_in(record) == [0]
     assert [each.areas for each in record.notices if each.frequency_hz > 1.8] == [[0]]
+
+
+@pytest.mark.parametrize("has_rounds", [True, False])
+def test_an_area_that_is_only_last_has_no_standby_called_and_holds_up_no_round(has_rounds):
+    cluster = settled()
+    if not has_rounds:
+        cluster.respondent = lambda half, end: Participant(LocalFit("quiet"))
+    fit, fitted = cluster.areas[~4].fit, []
+    cluster.areas[~4].fit = lambda subject, *rest: fitted.append(subject) or fit(subject, *rest)
+    slow_down(cluster, 4, 0.06)
+    since_s = cluster.network.now_s
+    for end in range(first := latest_end(since_s) + 2, first + 10, 2):
+        cluster.network.run_until(end + 0.03)
+        assert (cluster.leader().last_target_s > end - 0.1) == has_rounds
+    wait(cluster, 1)
+    assert not fitted and not silent_since(cluster, since_s)
+
+
+def test_a_window_with_no_rounds_waits_for_a_standby_too():
+    cluster = settled()
+    cluster.respondent = lambda half, end: Participant(LocalFit("quiet"))
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
+    slow_down(cluster, ~4, 0.06)
+    cluster.kill(cluster.areas[4], noticed=False)
+    wait(cluster, 2)
+    assert not silent_since(cluster, since_s)
+
+
+@pytest.mark.parametrize(
+    ("kind", "voter_has", "others_swing", "is_listed"),
+    [
+        ("oscillating", "every sample", True, False),
+        ("oscillating", "every sample", False, True),
+        ("oscillating", "a break", True, True),
+        ("oscillating", "an unwatched sensor", True, True),
+        ("poorly_damped", "every sample", True, True),
+    ],
+)
+def test_a_second_opinion_on_a_healthy_swing_causes_no_revision(
+    kind, voter_has, others_swing, is_listed
+):
+    cluster = settled()
+    calm = Participant(LocalFit("quiet"))
+    own = {~4: swinging(kind=kind), 5: swinging(hz=0.5) if others_swing else calm}
+    own[4] = Participant(LocalFit("quiet", unwatched=int(voter_has == "an unwatched sensor")))
+    for half in 4, ~4:
+        cluster.areas[half].health = lambda: Health(sensors=3 + (voter_has == "a break"))
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
+    cluster.respondent = lambda half, end: own.get(half, calm)
+    wait(cluster, 10)
+    assert [len(each) for each in notices(cluster, since_s).values()][:4] == [is_listed] * 4
+    assert any(record.version > 1 for _, record in records(cluster, since_s)) == is_listed
+    assert (cluster.areas[~4].machine._owed.since() or inf) > since_s + 2

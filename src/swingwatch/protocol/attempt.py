@@ -53,12 +53,12 @@ class Attempt:
             return min(self.rounds.due_at_s, self._gives_up_at_s(self.rounds))
         if self._awaits_votes:
             return self._last_call_s if self.reports.quorum.is_lacking else -inf
-        return self._waits_until_s if self.reports.quorum.missing else -inf
+        return self.awaits_reports_until_s if self.reports.quorum.missing else -inf
 
     @property
     def awaits_reports_until_s(self) -> float:
         """Its own short wait for the last areas, after the quorum's."""
-        is_held = self.rounds is not None and self.reports.awaited
+        is_held = self.reports.awaited and (self.rounds or self._waits_until_s > -inf)
         return self.reports.awaited_until_s if is_held else self._waits_until_s
 
     def _gives_up_at_s(self, rounds: Rounds) -> float:

@@ -5,11 +5,13 @@ from collections.abc import Iterable, Mapping
 from itertools import compress, islice
 from typing import NamedTuple
 
+import numpy as np
+
 from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.config.halves import area_of, is_standby, standbys_in
 from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.estimator.model import HZ, are_told
+from swingwatch.estimator.model import HZ, OSCILLATING, are_told
 from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size, has_swing
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.timing import REVISABLE_S
@@ -40,6 +42,7 @@ class Heard:
         self.unanswered: dict[int, set[Sender]] = {}  # by end, like the next
         self._reports: dict[int, dict[Sender, bytes]] = {}
         self._unthinned: set[int] = set()
+        self._whole: dict[int, set[int]] = {}  # by end, the halves whose sensors had no break
         self._old_before_s = 0.0  # such windows can get no refit, so only their swings matter
         self._work = 0.0
 
@@ -61,12 +64,19 @@ class Heard:
             if not is_old:
                 self._unthinned.add(end)
 
+    def note_whole(self, half: int, end: int) -> None:
+        """That half of a pair had the whole window of all its sensors."""
+        self._whole.setdefault(end, set()).add(half)
+
     def wanted_since_s(self, now_s: float) -> float:
         return now_s - HEARD_FOR_S
 
     def forget_old(self, recorded_end: int, now_s: float, *, leads: bool) -> None:
         """An outage makes no window old. Those that its end does are thinned a few at a time."""
         self._old_before_s = min(recorded_end, now_s) - REVISABLE_S
+        self._whole = {
+            end: own for end, own in self._whole.items() if abs(now_s - end) < REVISABLE_S
+        }
         aged = (end for end in sorted(self._unthinned) if end < self._old_before_s)
         for end in islice(aged, THINNED_AT_ONCE):
             self._unthinned.remove(end)
@@ -100,7 +110,9 @@ class Heard:
     def echoes(self, record: Record) -> dict[Sender, Sender]:
         """The reports of pairs that add nothing to the one that speaks for their area, with that.
 
-        Two halves see the same swings, but never at quite the same figures.
+        Two halves see the same swings, but never at quite the same figures. Each has also learnt
+        its own ambient level, so they often differ on which healthy swings stand out. Those add
+        nothing if the half that speaks had every sample, unless the record has no swing at all.
         """
         reports = self._reports.get(record.window.end, {})
         if not (paired := {~half for half, _ in reports if is_standby(half)}):
@@ -108,8 +120,13 @@ class Heard:
         voices = {a: (half, True) for a, half in _voices(record, reports).items() if a in paired}
         others = {s: voice for s in reports if (voice := voices.get(area_of(s[0]), s)) != s}
         rows = dict(enumerate(reports[sender] for both in others.items() for sender in both))
-        swings = LocalEstimates.read(list(rows), rows).swings
-        return dict(compress(others.items(), are_told(swings[::2], swings[1::2], NOTABLY_LARGER)))
+        estimates = LocalEstimates.read(list(rows), rows)
+        swings, spoken = estimates.swings[::2].copy(), estimates.swings[1::2]
+        whole = self._whole.get(record.window.end, set()) if record.notices else set()
+        had_all = np.array([s[0] != v[0] and v[0] in whole for s, v in others.items()], bool)
+        had_all &= estimates.valid[1::2] & (estimates.unwatched[1::2] <= estimates.unwatched[::2])
+        swings["hz"][had_all[:, None] & (swings["kind"] == OSCILLATING)] = 0
+        return dict(compress(others.items(), are_told(swings, spoken, NOTABLY_LARGER)))
 
     def may_confirm(self, record: Record) -> bool:
         """Whether the reports would confirm a swing that the record does not. It lists nothing."""

@@ -5,10 +5,12 @@
    sensors with no break, then more usable ones, and then the first. Only its clocks and its health
    count for the area.
 3. The speaker's report stands. Once that is overdue the standby is called, and either's may.
+   The rounds begin meanwhile, and the last of them waits for it.
    One of a shorter run of samples stands only once the wait for the speaker is over.
    If neither was in time for the last solve, the first gets longer, as its standby is no faster.
 4. All of a solve's targets go to the half whose report stood, and only its replies count.
-5. The swings of both halves are listed, whichever has the vote (`heard.py`).
+5. The warnings of both halves are listed, whichever has the vote. So are their healthy swings, if
+   the half with the vote lacks samples or the record would have no swing (`heard.py`).
 
 A half that lies can take the vote, so its pair is then one of the hostile areas.
 """
@@ -95,9 +97,12 @@ class Pair:
     def _run_s(self, half: int, now_s: float) -> float:
         return min(now_s - self._linked[half].first_end, WHOLE_S)
 
-    def call(self, end: int, now_s: float) -> bool:
-        """The speaker's report is overdue. True if either half's is worth waiting for."""
+    def call(self, end: int, now_s: float) -> None:
+        """The speaker's report is overdue."""
         self._called_end, self._called_at_s = end, now_s
+
+    def may_report(self, end: int) -> bool:
+        """True if either half's report of that window is worth waiting for."""
         return any(not own.said or own.last_end >= end - STEP_S for own in self._linked.values())
 
     def standing(self, end: int, now_s: float) -> tuple[int, WindowClosed] | None:

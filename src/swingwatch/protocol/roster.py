@@ -23,6 +23,7 @@ from swingwatch.protocol.status import AreaStatus
 from swingwatch.protocol.timing import (
     BEHIND_S,
     EARLY_S,
+    LAST_REPORTS_S,
     REVISABLE_S,
     STANDBY_WAIT_S,
     Pace,
@@ -85,6 +86,13 @@ class Reports:
         was_last = self.awaited == {area}
         self.awaited.discard(area)
         return self.quorum.heard(area, now_s) or was_last
+
+    def wait_for_standbys(self, areas: set[int], now_s: float) -> None:
+        """The solve may have begun. Its last round then waits for them."""
+        self.quorum.wait_for_standbys(areas, now_s)
+        if (called := areas & self.quorum.missing) and self.quorum.closes_at_s < inf:
+            self.awaited |= called
+            self.awaited_until_s = max(self.awaited_until_s, self.quorum.closes_at_s)
 
     def half_of(self, area: int) -> int:
         return ~area if area in self.standbys else area
@@ -158,26 +166,34 @@ class Roster:
         return standing is not None and self._count(*standing, now_s)
 
     def call_at_s(self, now_s: float) -> float:
-        """When the standbys of the areas that have not reported the newest window are due."""
+        """When the standbys of the areas that have not reported the newest window are due.
+
+        Some area is always last. Its standby would be no sooner, and would take another's core.
+        """
         end = latest_end(now_s + EARLY_S)
         if not self._pairs or end == self._called_end:
             return self._review_at_s
         latest_s = end + min(max(self._pace.patience_s, self._lag_s), BEHIND_S)
-        return min(self.reports_of(end, now_s).quorum.closes_at_s, latest_s)
+        quorum = self.reports_of(end, now_s).quorum
+        return min(quorum.closes_at_s + (0 if quorum.is_lacking else LAST_REPORTS_S), latest_s)
 
     def take_duties(self, now_s: float | None) -> list[tuple[int, Duty]]:
         if now_s is not None and now_s >= self.call_at_s(now_s):
             end, self._review_at_s = latest_end(now_s + EARLY_S), inf
-            quorum = self.reports_of(end, now_s).quorum
-            overdue = self._pairs.keys() - self._windows[end].by_area.keys()
+            reports = self.reports_of(end, now_s)
+            overdue = self._pairs.keys() - reports.by_area.keys()
             if end != self._called_end:
                 self._called_end, self._review_at_s = end, now_s + STANDBY_WAIT_S[0]
-                awaited = {area for area in overdue if self._pairs[area].call(end, now_s)}
-                quorum.wait_for_standbys(awaited, now_s)
+                for area in overdue:
+                    self._pairs[area].call(end, now_s)
+                reports.wait_for_standbys(self._with_a_sound_half(overdue, end), now_s)
             for area in overdue:
                 self._review(area, end, now_s)
         duties, self._duties = self._duties, []
         return duties
+
+    def _with_a_sound_half(self, areas: Set[int], end: int) -> set[int]:
+        return {area for area in areas & self.paired if self._pairs[area].may_report(end)}
 
     def to_ask(self) -> list[int]:
         """One half of each area."""
@@ -224,7 +240,8 @@ class Roster:
         """Those that were in time for the last window. One that stays slow costs only one wait."""
         missing = reports.quorum.missing & self.linked.keys()
         reports.awaited = {area for area in missing if self.linked[area].has_data}
-        wait_s = max(timing.LAST_REPORTS_S, end + self._lag_s - now_s)  # more on busy machines
+        reports.awaited |= self._with_a_sound_half(missing, end)
+        wait_s = max(LAST_REPORTS_S, end + self._lag_s - now_s)  # more on busy machines
         reports.awaited_until_s = now_s + min(wait_s, timing.MOST_EXTRA_S)
 
     def gather(self, pace: Pace, now_s: float) -> Reports:
@@ -270,6 +287,8 @@ class Roster:
         if not said.is_resting:
             presence.lag_s = max(now_s - said.end, timing.LAG_KEPT * presence.lag_s)
         if pair:
+            if said.whole_sensors and said.whole_sensors >= said.health.sensors:
+                self.heard.note_whole(half, said.end)
             return self._review(area, said.end, now_s) or bool(self._duties)
         return self._count(half, said, now_s)
 

@@ -1,6 +1,7 @@
 """No batch or question of one area buys more than a bounded amount of another node's time."""
 
 import asyncio
+import copy
 import math
 import random
 from contextlib import closing, nullcontext
@@ -298,11 +299,12 @@ async def test_many_ranges_are_verified_by_a_worker_which_finds_damage(tmp_path,
 async def test_qe2_a_worker_takes_up_its_gateways_new_key(rig):
     await rig.store(0, 5)
     ask = partial(acknowledged_by, 0)
-    with closing(Readers(rig.context("gateway-0"))) as readers:
+    with closing(Readers(context := rig.context("gateway-0"))) as readers:
         before = await readers.read(0, ask, 30)
         await rig.stop()
         rig.config.revoked = sorted(revoke(rig.root, rig.config, ["gateway-0"]))
         certify_all(rig.root, rig.config, lasting=True)
+        context.adopt(copy.copy(rig.config))  # as a node takes a new bundle
         rig.start()
         await rig.settled()
         assert (await readers.read(0, ask, 30)).ranges == before.ranges

@@ -1,9 +1,10 @@
 """Reads areas' samples in worker processes, so that a lying area can spoil only its own part."""
 
 import asyncio
+import pickle
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager
-from functools import partial
+from functools import lru_cache, partial
 from typing import TypeVar
 
 from swingwatch.archive.client import Acknowledged, Archive
@@ -23,6 +24,7 @@ class Readers:
         self._context, self._workers = context, Workers(shared_fds)
         self._running: set[int] = set()
         self._waiting: dict[asyncio.Event, int] = {}  # with the area of each
+        self._pickled: tuple[object, bytes] = None, b""  # the settings, and the context with them
 
     @property
     def used_s(self) -> float:
@@ -61,7 +63,9 @@ class Readers:
             raise ArchiveUnavailable(f"samples cannot be read just now: {error}") from None
 
     def _run(self, area: int, work: Stream[Result], limit_s: float) -> AsyncGenerator[Result]:
-        return self._workers.stream(area, partial(_with_archive, self._context, work), limit_s)
+        if self._pickled[0] is not self._context.config:  # it takes 20 ms at 1,000 areas
+            self._pickled = self._context.config, pickle.dumps(self._context)
+        return self._workers.stream(area, partial(_with_archive, self._pickled[1], work), limit_s)
 
     @asynccontextmanager
     async def _turn(self, area: int) -> AsyncGenerator[None]:
@@ -118,10 +122,10 @@ class KeptArchive:
         return self._archive
 
 
-_kept = KeptArchive()
+_kept, _unpickled = KeptArchive(), lru_cache(maxsize=1)(pickle.loads)
 
 
-async def _with_archive(context: NodeContext, work: Stream[Result]) -> AsyncGenerator[Result]:
-    async with aclosing(work(await _kept.of(context))) as results:
+async def _with_archive(context: bytes, work: Stream[Result]) -> AsyncGenerator[Result]:
+    async with aclosing(work(await _kept.of(_unpickled(context)))) as results:
         async for result in results:
             yield result

@@ -1,17 +1,19 @@
 """Flows and availability: what the looks find, how long it is kept, and the daily report."""
 
 import asyncio
+import copy
 import io
+import pickle
 
 import msgspec
 import numpy as np
 import pytest
 from support import pmu
-from support.gateway import mode, reading_from
+from support.gateway import PATIENCE_S, Stores, mode, reading_from, tone
 
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.readers import Readers
-from swingwatch.config import NamedMode
+from swingwatch.config import NamedMode, NodeContext
 from swingwatch.config.control_room import FlowPath, PathTerminal
 from swingwatch.events.words import moment
 from swingwatch.gateway.history import looks, survey
@@ -161,3 +163,48 @@ async def test_uw10_a_long_stop_is_named_and_does_not_count_against_the_pmus(sur
     assert f"has not been watched since {moment(stop[0])}" in rows
     assert "0 | PMU 0 | 100.0%" in rows
     assert (await rig.get("/v1/events")).json["lacking"] == [stop]
+
+
+async def test_nx4_several_areas_and_looks_are_read_at_once():
+    reading, counts, stores = set(), [], Stores()
+
+    async def replay(area, from_s, to_s):
+        reading.add((area, from_s))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        counts.append(len(reading))
+        reading.remove((area, from_s))
+        yield tone(area, from_s, to_s)[0]
+
+    stores.replay, times_s = replay, dict.fromkeys(range(20), (60, 120, 180))
+    found = await looks._within_shares(reading_from(stores, Readers(None)), times_s, 2)
+    assert all(list(own) == [60, 120, 180] for own in found.values()) and len(found) == 20
+    assert max(counts) == looks.AREAS_AT_ONCE * looks.LOOKS_AT_ONCE > 4
+
+
+async def test_nx4_a_large_grid_saves_each_period_when_it_is_done(surveyed, monkeypatch):
+    monkeypatch.setattr(survey, "AREA_PERIODS_AT_ONCE", 1)
+    own = surveyed.gateways[0].survey
+    assert await own.catch_up() and await own.lacking() == [(NOON, NOON + PERIOD_S)]
+    assert not await own.catch_up() and not await own.lacking()
+    assert (await own.flows("Tie", 0))[1] == {NOON: -600}
+
+
+async def test_nx4_an_earlier_days_report_waits_for_no_pass_over_today(surveyed):
+    own = surveyed.gateways[0].survey
+    async with own._turn, asyncio.timeout(PATIENCE_S):
+        assert not await own.catch_up(NOON - DAY_S // 2)
+    assert not await own.catch_up(NOON + PERIOD_S)  # and it leaves the later period alone
+    assert await own.lacking() == [(NOON + PERIOD_S, NOON + 2 * PERIOD_S)]
+
+
+async def test_nx4_the_settings_are_pickled_once_for_all_areas(rig, monkeypatch):
+    pickled, context = [], NodeContext(rig.root, rig.config, "gateway-0")
+    monkeypatch.setattr(NodeContext, "__reduce__", lambda own: pickled.append(own) or (list, ()))
+    readers = Readers(context)
+    readers._workers.stream = lambda area, job, limit_s: pickle.dumps(job)
+    for area in range(5):
+        readers._run(area, print, 1)
+    context.adopt(copy.copy(rig.config))
+    readers._run(0, print, 1)
+    assert len(pickled) == 2

@@ -40,7 +40,7 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     midnight = datetime.combine(day, time(), zone)
     from_s, to_s = int(midnight.timestamp()), min(int((midnight + timedelta(1)).timestamp()), now_s)
     with suppress(UserError, Busy, TimeoutError):  # the page says how many periods were looked at
-        await asyncio.wait_for(asyncio.shield(_survey(gateway)), SURVEY_S)
+        await asyncio.wait_for(asyncio.shield(_survey(gateway, to_s)), SURVEY_S)
     events = await events_of_day(gateway, from_s, to_s)
     lacking = {
         "This gateway lacks the records from {} to {}.": await gateway.digest.lacking(),
@@ -77,6 +77,6 @@ async def events_of_day(gateway: Gateway, from_s: int, to_s: int) -> list[Event]
     return sorted(events.values(), key=lambda event: event.start)
 
 
-async def _survey(gateway: Gateway) -> None:
-    if await gateway.survey.catch_up():  # the first pass may only find that samples came late
-        await gateway.survey.catch_up()
+async def _survey(gateway: Gateway, to_s: int) -> None:
+    if await gateway.survey.catch_up(to_s):  # the first pass may only find that samples came late
+        await gateway.survey.catch_up(to_s)

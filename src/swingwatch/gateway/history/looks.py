@@ -1,17 +1,17 @@
 """Brief looks at the stored samples, for the paths' flows and the PMUs' availability.
 
-All of this runs in a process beside the gateway, which has a worker read each area's samples.
+All of this runs in a process beside the gateway, which has a few workers read the areas' samples.
 """
 
 import asyncio
 import logging
 import random
 from collections import Counter, defaultdict
-from collections.abc import AsyncGenerator, Iterable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping
 from contextlib import aclosing, closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -54,7 +54,10 @@ EARLIER_EVERY = 72  # periods. So many of the month's files say which PMUs there
 SHARED_S = (60.0, 300.0)
 LEAST_SHARE_S = 2.0  # less is not worth the start of another worker
 RANGES_S = 2.0  # to look through one area's ranges
+# A look mostly waits for three round trips to the stores. Each area that is read takes a process.
+AREAS_AT_ONCE, LOOKS_AT_ONCE = 4, 2
 
+Result = TypeVar("Result")
 Shares = dict[int, dict[str, float]]  # of usable samples, by area and PMU
 Awaited = list[tuple[int, int]]  # the area and time of each look whose samples may yet come
 
@@ -127,24 +130,47 @@ async def _within_shares(
     """An area that cannot be read lacks its own looks, and costs the others none."""
     looks: dict[int, Looks] = {area: {} for area in times_s}
 
-    async def needs_more(area: int, limit_s: float) -> bool:
+    async def look_through(limit_s: float, area: int) -> None:
         work = partial(_looks, area, [at_s for at_s in times_s[area] if at_s not in looks[area]])
         try:
             async with aclosing(readers.stream(area, work, limit_s)) as results:
                 async for taken in results:
                     looks[area] |= taken
         except TooCostly:
-            return True
+            return
         except Unreadable as error:
             log.warning("%s", error)
-        return False
+        left.remove(area)
 
-    left, share_s = list(times_s), SHARED_S[0] / (hostile_budget + 1)
-    while left := [area for area in left if await needs_more(area, share_s)]:
+    left, share_s = {area for area in times_s if times_s[area]}, SHARED_S[0] / (hostile_budget + 1)
+    while True:
+        await _for_each(sorted(left), partial(look_through, share_s))
+        if not left:
+            return looks
         if (share_s := (SHARED_S[1] - readers.used_s) / len(left)) < LEAST_SHARE_S:
-            log.warning("the samples of areas %s take too long to look at", left)
-            break
-    return looks
+            log.warning("the samples of areas %s take too long to look at", sorted(left))
+            return looks
+
+
+async def _for_each(areas: Iterable[int], read: Callable[[int], Awaitable[None]]) -> None:
+    unread = iter(areas)
+
+    async def keep_reading() -> None:
+        for area in unread:
+            await read(area)
+
+    await _together([keep_reading() for _ in range(AREAS_AT_ONCE)])
+
+
+async def _together(reads: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Unlike a task group, it raises the first failure as it is."""
+    tasks = [asyncio.ensure_future(read) for read in reads]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 async def _outdated(readers: Readers, folder: Path) -> set[int]:
@@ -158,10 +184,13 @@ async def _outdated(readers: Readers, folder: Path) -> set[int]:
             continue
         for area, at_s in awaited:
             by_area[area][at_s] = int(path.stem)
-    for area, own in by_area.items():
+
+    async def ask(area: int) -> None:
         with suppress(Unreadable):
-            come_s = await readers.read(area, partial(_acknowledged, area, list(own)), RANGES_S)
-            starts.update(own[at_s] for at_s in come_s)
+            work = partial(_acknowledged, area, list(own := by_area[area]))
+            starts.update([own[at_s] for at_s in await readers.read(area, work, RANGES_S)])
+
+    await _for_each(by_area, ask)
     return starts
 
 
@@ -186,8 +215,9 @@ async def path_flows(
 
 
 async def _looks(area: int, times_s: list[int], archive: Archive) -> AsyncGenerator[Looks]:
-    """One at a time, without those that its frames spoil."""
-    for at_s in times_s:
+    """A few at a time, without those that its frames spoil."""
+
+    async def take(at_s: int) -> Looks:
         try:
             with own_part(area):
                 look, is_awaited = await _look(archive, area, at_s), False
@@ -197,8 +227,12 @@ async def _looks(area: int, times_s: list[int], archive: Archive) -> AsyncGenera
                         look = await _look(archive, area, at_s)
         except Unreadable as error:
             log.warning("%s", error)
-        else:
-            yield {at_s: (look, is_awaited)}
+            return {}
+        return {at_s: (look, is_awaited)}
+
+    for first in range(0, len(times_s), LOOKS_AT_ONCE):
+        for taken in await _together(map(take, times_s[first : first + LOOKS_AT_ONCE])):
+            yield taken
 
 
 def _mw_of(terminal: str, mw: Mapping[str, float]) -> float:

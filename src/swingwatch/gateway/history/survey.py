@@ -1,6 +1,7 @@
 """Has each period looked at, and keeps its flows for ever, beside its modes."""
 
 import asyncio
+import math
 from contextlib import suppress
 from functools import partial
 from sqlite3 import Connection
@@ -38,6 +39,7 @@ from swingwatch.ledger.client import Unavailable
 STORED_WITHIN_S = 10
 FIRST_RECORD_S = 3.0
 PERIODS_AT_ONCE, LONGEST_S = 6, 600.0
+AREA_PERIODS_AT_ONCE = 500  # so a large grid saves each period as soon as it is done
 UNCOUNTED_LOOKS = PERIOD_S // LOOK_EVERY_S  # so a mean of 0.8.0 yields only to a whole one
 FROM_A_BACKUP = None  # as a row's `settled`. It is surveyed again, and loses no path by that
 
@@ -53,20 +55,25 @@ class Survey:
         self.unread: dict[str, str] = {}  # as in Flows
 
     async def run(self) -> None:
+        """Reads each period once, when it has settled. Only a request has a draft made."""
         while True:
             await asyncio.sleep(PERIOD_S)
             with suppress(Unavailable):  # the next pass makes up for it
-                while await self.catch_up():
+                while await self.catch_up(self._settled_s()):
                     pass
 
-    async def catch_up(self) -> bool:
-        """Surveys the newest few periods that are due, and returns whether there are more."""
+    async def catch_up(self, before_s: float = math.inf) -> bool:
+        """Surveys the newest few periods that are due and start before that time, and returns
+        whether there are more. If none is due, it does not wait for a pass over later ones."""
+        if before_s < self._settled_s() and not await self._due(self._settled_s(), before_s):
+            return False
         async with self._turn:
-            due = list((await self._due(settled_s := self._settled_s())).items())
-            known = self._outdated
+            due = list((await self._due(settled_s := self._settled_s(), before_s)).items())
+            known, areas = self._outdated, len(self._context.config.area_ids())
+            count = max(1, min(PERIODS_AT_ONCE, AREA_PERIODS_AT_ONCE // max(1, areas)))
             if due:
-                await self._survey(dict(due[-PERIODS_AT_ONCE:]), settled_s)
-            return len(due) > PERIODS_AT_ONCE or bool(self._outdated - known)
+                await self._survey(dict(due[-count:]), settled_s)
+            return len(due) > count or bool(self._outdated - known)
 
     async def lacking(self) -> list[tuple[int, int]]:
         """The spans that it has yet to read or to survey."""
@@ -76,7 +83,7 @@ class Survey:
     def _settled_s(self) -> int:
         return start_of(int(self._feed.clock.now_s()) - REVISED_WITHIN_S)
 
-    async def _due(self, settled_s: int) -> dict[int, list[int]]:
+    async def _due(self, settled_s: int, before_s: float = math.inf) -> dict[int, list[int]]:
         """A period that has not settled is only a draft, and is done again when it has grown."""
         if not self._feed.sequence or self._feed.doubt():
             return {}
@@ -90,7 +97,7 @@ class Survey:
             times_s = [at_s for at_s in look_times(start) if from_s <= at_s < to_s]
             is_done = start in done or (start >= settled_s and self._drafts.get(start) == times_s)
             is_unread = any(a < start + PERIOD_S and start < b for a, b in lacking)
-            if times_s and not is_done and not is_unread:
+            if times_s and start < before_s and not is_done and not is_unread:
                 due[start] = times_s
         return due
 
@@ -114,14 +121,16 @@ class Survey:
             rows.append((start, int(start < settled_s), modes, msgspec.msgpack.encode(flows.mw)))
         await self._database.run(_replace, rows)
         self._outdated = outdated
-        if max(times_s) >= max(self._drafts, default=0):
-            self._drafts, self.unread = times_s, flows.unread
+        self._drafts = dict(sorted((self._drafts | times_s).items())[-PERIODS_AT_ONCE:])
+        if max(times_s) == max(self._drafts):
+            self.unread = flows.unread
 
     async def _while_running(self, times_s: list[int]) -> list[int]:
         running_s: list[int] = []
-        with suppress(RecordsLost):
-            async for page in self._feed.standing("window", times_s[0], times_s[-1] + STEP_S):
-                running_s += while_running(times_s, page)
+        for at_s in times_s:  # the other windows of a period would be 20 MB at 1,000 areas
+            with suppress(RecordsLost):
+                async for page in self._feed.standing("window", at_s, at_s + STEP_S - 1):
+                    running_s += while_running([at_s], page)
         return running_s
 
     async def readings(self, from_s: int, to_s: int) -> Readings:

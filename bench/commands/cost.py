@@ -47,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--pmus", type=int, help="real PMUs in each area. They ring, unless the scenario is `quiet`"
     )
+    parser.add_argument("--streams", type=int, help="in which each area's real PMUs come")
     parser.add_argument("--arrays", action="store_true", help="count the arrays made, not the time")
     parser.add_argument("--save", type=Path, metavar="FILE", help="keep the answers")
     parser.add_argument("--compare", type=Path, metavar="FILE", help="with answers that were kept")
@@ -55,6 +56,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> None:
     if options.seconds < WARM_UP_S + STEP_S or options.areas < 1:
         raise UserError(f"it takes an area, and --seconds of {WARM_UP_S + STEP_S} or more")
+    if options.streams is not None and not 0 < options.streams <= (options.pmus or 0):
+        raise UserError("--streams takes --pmus, with one or more for each stream")
     answers: Answers = {}
     columns = [*STAGES, "all", CLOSE]
     print("arrays made" if options.arrays else "CPU ms", "for each area and window")
@@ -72,7 +75,8 @@ def run(options: argparse.Namespace) -> None:
 def _replay(scenario: str, options: argparse.Namespace, answers: Answers) -> dict[str, float]:
     roster, spent = range(options.areas), defaultdict[str, float](float)
     if options.pmus:
-        sources = [real(number, options.pmus, scenario != "quiet") for number in roster]
+        rings = scenario != "quiet"
+        sources = [real(number, options.pmus, rings, options.streams) for number in roster]
     else:
         simulation = Simulation.of(load_scenario(scenario), len(roster), options.seed, ORIGIN_S)
         sources = [simulated(simulation, number) for number in roster]

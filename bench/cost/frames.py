@@ -62,9 +62,9 @@ def _simulated(simulation: Simulation, stream: int) -> Source:
     return Source(simulation.layout(stream).configuration, take)
 
 
-def real(area: int, pmus: int, rings: bool) -> list[Source]:
+def real(area: int, pmus: int, rings: bool, streams: int | None = None) -> list[Source]:
     """If it `rings`, a fault comes every LOOP_S."""
-    streams = -(-pmus // PMUS_A_STREAM)
+    streams = streams or -(-pmus // PMUS_A_STREAM)
     return [_real(area * streams + n + 1, pmus // streams, area, rings) for n in range(streams)]
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from swingwatch.phasor.codec.components import Wiring, wire
 from swingwatch.phasor.codec.configuration import (
+    LAYOUTS_KEPT,
     Component,
     Configuration,
     Phasor,
@@ -121,14 +122,14 @@ def rows_for(signal_map: SignalMap, station: Station, name: str) -> set[int]:
     return {at for names in channels for at in signal_map.matching(*names)}
 
 
-@lru_cache(maxsize=64)
+@lru_cache(maxsize=LAYOUTS_KEPT)
 def with_map(configuration: bytes, text: str, former: Former = ()) -> bytes:
     """The configuration's frames, and then what the map says of each of its channels."""
     rows = _rows_of(decode_configuration(configuration), text, former) if text else b""
     return configuration + rows
 
 
-@lru_cache(maxsize=64)
+@lru_cache(maxsize=LAYOUTS_KEPT)
 def _rows_of(configuration: Configuration, text: str, former: Former) -> bytes:
     """A few rows that name a station, but none of its channels, go too, so that they are told."""
     stations = mapped_stations(configuration, [signal_map := parse_map(text)], former)

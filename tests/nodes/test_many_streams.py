@@ -1,0 +1,37 @@
+"""An area's work at a close must not grow with its streams times its looks."""
+
+from collections import Counter
+
+import pytest
+
+from bench.cost.area import replayed_area
+from bench.cost.frames import ORIGIN_S, real
+from bench.cost.meter import Meter
+from swingwatch.phasor.streams import StreamLink
+
+STREAMS = 12
+
+
+@pytest.fixture
+def reads(monkeypatch):
+    counts, read = Counter(), StreamLink.read
+    monkeypatch.setattr(StreamLink, "read", lambda own: counts.update([own.name]) or read(own))
+    return counts
+
+
+async def test_only_the_awaited_stream_is_read_until_it_has_come(tmp_path, reads):
+    sources = real(0, STREAMS, rings=False, streams=STREAMS)
+    configurations = [source.configuration for source in sources]
+    async with replayed_area(tmp_path, 0, 24, configurations, Meter(lambda: 0)) as area:
+        for end in 2, 4:
+            area.close(end, end, [source.take(end) for source in sources])
+        area.draft(5.9, [sources[0].take(5.9), *(source.take(6) for source in sources[1:])])
+        assert not area.samples.complete_until(ORIGIN_S + 6, ORIGIN_S + 6)
+        reads.clear()
+        for _ in range(5):
+            assert not area.samples.complete_until(ORIGIN_S + 6, ORIGIN_S + 6)
+        assert list(reads.values()) == [5]
+
+        area.draft(6, [source.take(6) for source in sources])
+        assert area.samples.complete_until(ORIGIN_S + 6, ORIGIN_S + 6)
+        assert len(reads) == STREAMS  # a frame may have come out of order

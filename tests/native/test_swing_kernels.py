@@ -27,7 +27,7 @@ def assert_near_by_row(found, wanted):
     assert (abs(found - wanted) <= 1e-4 * abs(wanted).max(-1, keepdims=True, initial=0)).all()
 
 
-@pytest.mark.parametrize("points", [1, 2, 120, 293, 300, 598, 2048])
+@pytest.mark.parametrize("points", [1, 2, 4, 8, 120, 293, 300, 480, 598, 1024, 2048])
 def test_spectra(rng, points):
     length, is_centred = rng.integers(points // 3, points) + 1, points > 2 and rng.random() < 0.5
     own, first = signals(rng, length + rng.integers(9)), rng.integers(points // 4 + 1)
@@ -66,9 +66,7 @@ def test_changes(rng, is_relative, precision):
     values[rng.random(values.shape) < 0.001] = np.nan
     wanted = 7 * np.diff(values) / (values.mean(1, keepdims=True) if is_relative else 1)
     found, finite = np.ones(values.shape, np.float32), np.zeros(values.shape, bool)
-    assert (
-        swings.changes(values.view("u1"), 7, is_relative, found, finite) == np.isnan(values).sum()
-    )
+    assert swings.changes(values, 7, is_relative, found, finite) == np.isnan(values).sum()
     assert_allclose(found, np.pad(wanted, ((0, 0), (1, 0))), 1e-6)
     assert_array_equal(finite, np.isfinite(values))
 
@@ -168,10 +166,30 @@ def test_tops(rng):
 
 def test_half_cycles(rng):
     own, turns = rng.standard_normal(rng.integers(13, 841), np.float32), rng.uniform(0.004, 0.2)
-    centred, phases = own - np.float64(0.3), 2 * np.pi * turns * np.arange(len(own))
+    taper = rng.random(len(own), np.float32) / np.float32(len(own))
+    centred, phases = own - own.astype(float) @ taper, 2 * np.pi * turns * np.arange(len(own))
     phases -= np.angle(centred @ np.exp(1j * phases))
     shares = np.bincount((phases / np.pi + 1.5).astype(int), centred * np.cos(phases))
-    assert_allclose(swings.half_cycles(own, 0.3, turns), shares.sum() ** 2 / (shares @ shares))
+    wanted = shares.sum() ** 2 / (shares @ shares)
+    assert_allclose(swings.half_cycles(own, taper, turns), wanted, rtol=1e-6)
+
+
+def test_wave_sums(rng):
+    own, first = rng.standard_normal(600, np.float32), rng.uniform(0.0001, 0.2)
+    swings.wave_sums(own, first, 1e-4, sums := np.empty(80, complex))
+    phases = np.outer(np.arange(600) - 299.5, first + 1e-4 * np.arange(80))
+    assert_allclose(sums, own @ np.exp(-2j * np.pi * phases), atol=1e-6)
+
+
+def test_the_best_pair_explains_most(rng):
+    sums, likeness = rng.normal(size=(20, 2)) @ [1, 1j], np.sinc(0.08 * np.arange(20))
+
+    def explained(pair):
+        like, own = likeness[pair[1] - pair[0]], sums[list(pair)]
+        return np.vdot(own, np.linalg.solve([[1, like], [like, 1]], own)).real
+
+    pairs = [(one, other) for one in range(20) for other in range(one + 2, 20)]
+    assert divmod(swings.best_pair(sums, likeness, 2), 20) == max(pairs, key=explained)
 
 
 def test_amplitudes(rng):
@@ -225,7 +243,8 @@ PEAKY = np.tile(np.float32([0, 1]), (1, 5))
         (swings.ranked, (f(2, 9), i([0, 10, 0]), f(2))),
         (swings.ranked, (f(2, 9), i([-1, 9, 0]), f(2))),
         (swings.ranked, (f(2, 9), i([0, 9, 0]), f(1))),
-        (swings.changes, (b(2, 72), 1, 0, f(2, 9), b(2, 8))),
+        (swings.changes, (f(2, 9), 1, 0, f(2, 9), b(2, 8))),
+        (swings.changes, (f(2, 8), 1, 0, f(2, 9), b(2, 9))),
         (swings.block_sums, (np.ones((2, 9)), 4, 1, np.ones((2, 2)))),
         (swings.outliers, (f(2, 9), 4, 8, np.ones(2), b(2, 9))),
         (swings.outliers, (f(2, 9), 3, 8, np.ones(1), b(2, 9))),
@@ -238,7 +257,10 @@ PEAKY = np.tile(np.float32([0, 1]), (1, 5))
         (swings.spectra, (f(2, 9), i(0), f(9), 1, 9, 6, f(4), f(4))),
         (swings.tops, (PEAKY, np.zeros(10), np.ones(2), 1, 10, np.ones((9, 6)))),
         (swings.tops, (PEAKY, np.zeros(10), np.ones(2), 1, 9, np.ones((3, 6)))),
-        (swings.half_cycles, (f(9), 0, np.nan)),
+        (swings.half_cycles, (f(9), f(9), np.nan)),
+        (swings.half_cycles, (f(9), f(8), 0.1)),
+        (swings.best_pair, (np.ones(9, complex), np.ones(8), 2)),
+        (swings.best_pair, (np.ones(9, complex), np.ones(9), -1)),
         (swings.amplitudes, (f(2, 9), 0.1, 10, 1, np.ones(2))),
         (swings.phasors, (f(9), np.ones(2), 0.1, 10, 2, np.ones(2, complex))),
         (swings.phasors, (f(9), np.ones(2), 0.1, 9, -2, np.ones(2, complex))),

@@ -21,7 +21,7 @@ def arrival_stamps_s(clock_readings_s, pause_s=0):
         take=lambda at_s: stamps_s.append(at_s) or Taken([], [], [], [], [])
     )
     paused_s = []
-    area.reader.read = lambda: paused_s.append(pause_s)
+    area.reader.read = lambda _: paused_s.append(pause_s)
     area._now_s = lambda: now_s + sum(paused_s)
     area.shipper = SimpleNamespace(add=list)
     for now_s in clock_readings_s:

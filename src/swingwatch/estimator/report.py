@@ -158,7 +158,8 @@ def has_swing(report: bytes) -> bool:
 def shortened(report: bytes) -> bytes:
     """It ends with its last swing, so that an area can send minutes of them in one message."""
     whole = _padded(report)
-    count = int(np.flatnonzero(np.frombuffer(whole, REPORT, 1)["swings"]["hz"]).max(initial=0)) + 1
+    swings_hz = _SWINGS_HZ.unpack_from(whole, _OLD_SIZE - _SWINGS_HZ.size)
+    count = max((at for at, hz in enumerate(swings_hz) if hz), default=0) + 1
     return whole[: _ADDED_AT + 1 + count * REPORT["added"].base.itemsize]
 
 

@@ -8,11 +8,12 @@ No area repeats an earlier window's votes. Release 0.5.0 did, and `replay` recom
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
-from swingwatch.estimator.area.channels import STEP_HZ
+from swingwatch.estimator.area.channels import STEP_HZ, filtered
 from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.kernels import inverse_root
@@ -37,9 +38,16 @@ LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
 PROMPT_S = 0.6  # a later area makes no draft, and leaves the time to those that have no fit at all
 
 BLOCK_HZ = 5  # the forecast is of block means, since no mode is over 2 Hz
+_BLOCK_CHANGE = np.repeat([-1.0, 1.0], RATE_HZ // BLOCK_HZ)
 LEARNT_S = 12  # a fit to a shorter span seldom forecasts a whole window
 RIDGE = 1e-5  # poles that lie close together are nearly dependent
 WORST_FORECAST = 2.0  # its error, over the error on the samples that the fit has seen
+
+
+class _Draft(NamedTuple):
+    samples: bytes  # that it has fitted
+    fit: LocalFit | None
+    standing: "_Standing | None"
 
 
 class Turns:
@@ -51,7 +59,7 @@ class Turns:
         self._drafts = areas >= FEWEST_AREAS
         self._last, self._fitted_end, self._ahead_s = LocalFit("quiet"), 0, 0.0
         self._sensors = 0  # in the last window that it fitted
-        self._draft: tuple[bytes, LocalFit | None] | None = None
+        self._draft: _Draft | None = None
 
     def wants_draft(self, end: int) -> bool:
         """Whether a ringdown is under way, and the area is not too large."""
@@ -63,10 +71,14 @@ class Turns:
 
     def draft(self, samples: Floats) -> LocalFit | None:
         """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""
+        return self._drafted(samples).fit
+
+    def _drafted(self, samples: Floats) -> _Draft:
         early = _without_last(samples, AHEAD_S).tobytes()
-        if not (self._draft and self._draft[0] == early):
-            self._draft = early, _fit_ahead(samples, AHEAD_S)
-        return self._draft[1]
+        if not (self._draft and self._draft.samples == early):
+            fit = _fit_ahead(samples, AHEAD_S)
+            self._draft = _Draft(early, fit, _standing(fit, AHEAD_S) if fit else None)
+        return self._draft
 
     def fit(
         self,
@@ -82,11 +94,11 @@ class Turns:
         has_time = so_late_s < (LATEST_IN_TURN_S if is_its_turn else LATEST_OUT_OF_TURN_S)
         can_spare = so_late_s < PROMPT_S or self._draft is not None
         may_draft = can_spare and self.wants_draft(end)
-        draft, self._draft = self.draft(samples) if may_draft else None, None
+        draft, self._draft = self._drafted(samples) if may_draft else None, None
         self._fitted_end, self._sensors = end, len(samples)
-        if draft and (votes := confirmed(draft, AHEAD_S, conditioned)):
-            self._last, self._ahead_s = draft, AHEAD_S
-            return votes
+        if draft and draft.fit and draft.standing and draft.standing.forecast.holds(conditioned):
+            self._last, self._ahead_s = draft.fit, AHEAD_S
+            return draft.standing.votes
         self._last, self._ahead_s = fit_conditioned(conditioned, has_time=has_time), 0.0
         return self._last
 
@@ -122,8 +134,20 @@ def replay(
 
 def confirmed(fit: LocalFit, age_s: float, conditioned: Conditioned) -> LocalFit | None:
     """The votes of a fit that is `age_s` old, if they may stand for this window."""
-    may_stand = _may_repeat(fit, age_s) and predicts(fit, age_s, conditioned)
-    return repeated(fit, age_s) if may_stand else None
+    own = _standing(fit, age_s)
+    return own.votes if own and own.forecast.holds(conditioned) else None
+
+
+class _Standing(NamedTuple):
+    """All of a fit's confirmation that needs no later sample."""
+
+    forecast: "_Forecast"
+    votes: LocalFit  # if that holds
+
+
+def _standing(fit: LocalFit, age_s: float) -> _Standing | None:
+    forecast = _forecast(fit, age_s) if _may_repeat(fit, age_s) else None
+    return forecast and _Standing(forecast, repeated(fit, age_s))
 
 
 def _may_repeat(fit: LocalFit, age_s: float) -> bool:
@@ -148,29 +172,50 @@ def _without_last(samples: Floats, seconds: float) -> Floats:
 
 def predicts(fit: LocalFit, age_s: float, conditioned: Conditioned) -> bool:
     """Whether the poles of a fit that is `age_s` old forecast the area's mean frequency since."""
+    forecast = _forecast(fit, age_s)
+    return forecast is not None and forecast.holds(conditioned)
+
+
+class _Forecast(NamedTuple):
+    """Of the changes from block to block, as the frequency's slow wander would hide the swings."""
+
+    seen_axes: Floats  # [wave, change], for those that the fit has seen
+    axes: Floats  # and for them all
+
+    def holds(self, conditioned: Conditioned) -> bool:
+        (waves, seen), count = self.seen_axes.shape, self.axes.shape[1]
+        samples = (count + 1) * RATE_HZ // BLOCK_HZ
+        if np.count_nonzero(conditioned.holes[-samples:]):
+            return False
+        mean = conditioned.weights @ conditioned.deviations_hz[:, -samples:]
+        changes = filtered(mean, _BLOCK_CHANGE, RATE_HZ // BLOCK_HZ)
+        old, whole = _misfit(self.seen_axes, changes[:seen]), _misfit(self.axes, changes)
+        # Chow's test. A draft's two new errors scatter far more than ten would, so count as ten.
+        new = (whole - old) / max(count - seen, STEP_S * BLOCK_HZ)
+        return bool(new < WORST_FORECAST**2 * old / (seen - waves))
+
+
+def _forecast(fit: LocalFit, age_s: float) -> _Forecast | None:
+    """None if it has seen too little."""
     assert isinstance(fit.problem, PronyProblem)
     ringdown = fit.problem.ringdown
     free_s = ringdown.spectrum.span_s - max(ringdown.restarts_s, default=0.0)
-    seen = min(int(free_s), LEARNT_S) * BLOCK_HZ - 1
-    count = (seen + 1 + round(age_s * BLOCK_HZ)) * RATE_HZ // BLOCK_HZ
-    if free_s < SHORTEST / STEP_HZ or np.count_nonzero(conditioned.holes[-count:]):
-        return False
-    mean = conditioned.weights @ conditioned.deviations_hz[:, -count:]
-    blocks = mean.reshape(-1, RATE_HZ // BLOCK_HZ).sum(1)
-    changes = blocks[1:] - blocks[:-1]  # the frequency's slow wander would hide the swings
-    times_s = np.arange(len(changes)) / BLOCK_HZ
-    waves = np.exp(times_s[:, None] * [*ringdown.modes.poles.tolist(), 0]).view(np.float64)
-    old, whole = _misfit(waves[:seen], changes[:seen]), _misfit(waves, changes)
-    spare = seen - waves.shape[1]
-    # Chow's test. A draft's two new errors scatter far more than a window's ten, so count as ten.
-    new = (whole - old) / max(len(changes) - seen, STEP_S * BLOCK_HZ)
-    return spare > 0 and bool(new < WORST_FORECAST**2 * old / spare)
+    seen, poles = min(int(free_s), LEARNT_S) * BLOCK_HZ - 1, [*ringdown.modes.poles.tolist(), 0]
+    if free_s < SHORTEST / STEP_HZ or seen <= 2 * len(poles):
+        return None
+    times_s = np.arange(seen + round(age_s * BLOCK_HZ)) / BLOCK_HZ
+    waves = np.exp(times_s[:, None] * poles).view(np.float64)
+    return _Forecast(_axes(waves[:seen]), _axes(waves))
 
 
-def _misfit(waves: Floats, changes: Floats) -> float:
+def _axes(waves: Floats) -> Floats:
     gram = waves.T @ waves
-    explained = inverse_root(gram, RIDGE * gram.diagonal() + 1e-9) @ (changes @ waves)
-    return float(changes @ changes - explained @ explained)
+    return np.asarray(inverse_root(gram, RIDGE * gram.diagonal() + 1e-9) @ waves.T)
+
+
+def _misfit(axes: Floats, changes: Floats) -> float:
+    explained = axes.dot(changes)
+    return float(changes.dot(changes) - explained.dot(explained))
 
 
 def repeated(fit: LocalFit, age_s: float) -> LocalFit:

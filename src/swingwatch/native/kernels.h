@@ -36,7 +36,18 @@ typedef struct {
         unsigned char *b;  // bytes or flags
     };
     long count, rows, columns;  // of items. `columns` is the last axis, and `rows` all the others.
+    bool is_single;
 } Array;
+
+// The letter r takes either f or d. This runs a block with `own` at that item, in its precision.
+#define IN_ITS_PRECISION(array, at, ...)      \
+    if ((array).is_single) {                  \
+        const float *own = (array).f + (at);  \
+        __VA_ARGS__                           \
+    } else {                                  \
+        const double *own = (array).d + (at); \
+        __VA_ARGS__                           \
+    }
 
 typedef double Kernel(const void *arguments);
 void enlist(const char *name, const char *types, size_t size, Kernel *kernel);

@@ -29,6 +29,7 @@ static bool is_of(char type, const Py_buffer *view) {
     switch (type) {
         case 'b': return view->itemsize == 1;
         case 'i': return view->itemsize == sizeof(long) && (*format == 'l' || *format == 'q');
+        case 'r': return *format == 'f' || *format == 'd';
         case 'z': return format[0] == 'Z' && format[1] == 'd';
         case 'c': return format[0] == 'Z' && format[1] == 'f';
         default: return *format == type;
@@ -51,7 +52,8 @@ static PyObject *call(PyObject *number, PyObject *const *given, Py_ssize_t count
             next = mempcpy(next, &(long){PyLong_AsLong(given[at])}, sizeof(long));
         } else if (!PyObject_GetBuffer(given[at], views + held, flags)) {
             Py_buffer *view = views + held++;
-            Array array = {{view->buf}, 0, 1, view->ndim ? view->shape[view->ndim - 1] : 1};
+            long columns = view->ndim ? view->shape[view->ndim - 1] : 1;
+            Array array = {{view->buf}, 0, 1, columns, *view->format == 'f'};
             EACH(axis, view->ndim - 1) array.rows *= view->shape[axis];
             array.count = array.rows * array.columns;
             if (!is_of(type, view) || array.count > MOST_ITEMS) refuse(types);

@@ -62,25 +62,21 @@ KERNEL(ranked, "fiF", Array values, spans, found) {
     return 0;
 }
 
-// `bytes` are those of the values, in single or double precision.
-KERNEL(changes, "bxnFB>n", Array bytes; double scale; long is_relative; Array changes, finite) {
-    long count = a.changes.columns, missing = 0, is_single = a.bytes.count == 4 * a.changes.count;
-    NEED(count > 0 && (is_single || a.bytes.count == 8 * a.changes.count));
-    NEED(a.finite.count == a.changes.count);
-    SCRATCH(double, widened, count);
-    EACH(row, a.changes.rows) {
-        EACH(k, is_single ? count : 0) widened[k] = a.bytes.f[row * count + k];
-        double *own = is_single ? widened : a.bytes.d + row * count, sum = 0;
+KERNEL(changes, "rxnFB>n", Array values; double scale; long is_relative; Array changes, finite) {
+    long count = a.changes.columns, missing = 0;
+    NEED(count > 0 && a.values.count == a.changes.count && a.finite.count == a.changes.count);
+    EACH(row, a.changes.rows) IN_ITS_PRECISION(a.values, row * count, {
+        double sum = 0;
         float *changes = a.changes.f + row * count;
-#pragma omp simd reduction(+ : sum) simdlen(16)
+        SIMD(reduction(+ : sum) simdlen(16))
         EACH(k, count) sum += own[k];
         double scale = a.is_relative ? a.scale / (sum / count + 1e-9) : a.scale;
         changes[0] = 0;
-        EACH(k, count - 1) changes[k + 1] = scale * (own[k + 1] - own[k]);
+        EACH(k, count - 1) changes[k + 1] = scale * ((double)own[k + 1] - own[k]);
         memset(a.finite.b + row * count, true, count);
         EACH(k, isfinite(sum) ? 0 : count)
             missing += !(a.finite.b[row * count + k] = isfinite(own[k]));
-    }
+    });
     return missing;
 }
 
@@ -230,6 +226,9 @@ KERNEL(ratios, "FfbxndDDB>n", Array powers, shares, is_heard; double least; long
     return views;
 }
 
+INLINE Pairs plus(Pairs a, Pairs b) { return (Pairs){a.real + b.real, a.imaginary + b.imaginary}; }
+INLINE Pairs minus(Pairs a, Pairs b) { return (Pairs){a.real - b.real, a.imaginary - b.imaginary}; }
+
 INLINE Pairs turned(Pairs own, float complex by) {
     float c = crealf(by), s = cimagf(by);
     return (Pairs){own.real * c - own.imaginary * s, own.real * s + own.imaginary * c};
@@ -243,7 +242,7 @@ WIDE static void transform(const Pairs *values, long given, long points, long st
         EACH(k, points) out[k] = given > 0 ? *values : (Pairs){0};
         return;
     }
-    int ways = 2;
+    int ways = points % 4 || __builtin_ctzl(points) % 2 ? 2 : 4;  // so that the last steps are fours
     while ((int)points % ways) ways++;
     long part = (int)points / ways;
     EACH(n, ways)
@@ -254,17 +253,23 @@ WIDE static void transform(const Pairs *values, long given, long points, long st
                       out + n * part, spare);
     EACH(k, ways == 2 ? part : 0) {
         Pairs even = out[k], odd = turned(out[part + k], roots[k * stride]);
-        out[k] = (Pairs){even.real + odd.real, even.imaginary + odd.imaginary};
-        out[part + k] = (Pairs){even.real - odd.real, even.imaginary - odd.imaginary};
+        out[k] = plus(even, odd), out[part + k] = minus(even, odd);
     }
-    EACH(k, ways == 2 ? 0 : part) {
+    EACH(k, ways == 4 ? part : 0) {
+        Pairs own[4] = {out[k]};
+        EACH(n, 3) own[n + 1] = turned(out[(n + 1) * part + k], roots[(n + 1) * k * stride]);
+        Pairs even = plus(own[0], own[2]), odd = plus(own[1], own[3]);
+        Pairs across = minus(own[0], own[2]), side = minus(own[1], own[3]);
+        side = (Pairs){side.imaginary, -side.real};
+        out[k] = plus(even, odd), out[2 * part + k] = minus(even, odd);
+        out[part + k] = plus(across, side), out[3 * part + k] = minus(across, side);
+    }
+    EACH(k, ways % 2 ? part : 0) {
         EACH(n, ways) spare[n] = turned(out[n * part + k], roots[n * k * stride]);
         EACH(m, ways) {
             Pairs sum = spare[0];
-            for (long n = 1, turn = m; n < ways; n++, turn += turn + m < ways ? m : m - ways) {
-                Pairs own = turned(spare[n], roots[turn * part * stride]);
-                sum.real += own.real, sum.imaginary += own.imaginary;
-            }
+            for (long n = 1, turn = m; n < ways; n++, turn += turn + m < ways ? m : m - ways)
+                sum = plus(sum, turned(spare[n], roots[turn * part * stride]));
             out[m * part + k] = sum;
         }
     }
@@ -338,20 +343,61 @@ KERNEL(tops, "fddnnD>n", Array sizes, least, reaches; long first, last; Array ta
     return found;
 }
 
-KERNEL(half_cycles, "fxx>x", Array signal; double level, turns) {
-    NEED(0 < a.turns && a.turns <= 0.5);
+KERNEL(half_cycles, "ffx>x", Array signal, taper; double turns) {
+    NEED(0 < a.turns && a.turns <= 0.5 && a.taper.count == a.signal.count);
     long count = a.signal.count, halves = 2 * a.turns * count + 4;
+    double level = 0;
+    SIMD(reduction(+ : level))
+    EACH(k, count) level += a.taper.f[k] * a.signal.f[k];
     SCRATCH(double, shares, halves);
     memset(shares, 0, halves * sizeof(double));
     Complex sum = 0, wave = 1, turn = cexp(2 * M_PI * I * a.turns);
-    EACH(k, count) sum += (a.signal.f[k] - a.level) * wave, wave *= turn;
+    EACH(k, count) sum += (a.signal.f[k] - level) * wave, wave *= turn;
     double start = 1.5 - carg(sum) / M_PI;
     if (isnan(start)) return NAN;
     wave = conj(sum) / cabs(sum);
     EACH(k, count)
-        shares[(long)(start + 2 * a.turns * k)] += (a.signal.f[k] - a.level) * creal(wave),
+        shares[(long)(start + 2 * a.turns * k)] += (a.signal.f[k] - level) * creal(wave),
             wave *= turn;
     return norm2(sum) / dot(halves, shares, shares);
+}
+
+// A signal's sums with the waves of so many turns a sample, whose phases are 0 at its middle.
+KERNEL(wave_sums, "fxxZ", Array signal; double first_turns, step; Array sums) {
+    long count = a.signal.count, waves = a.sums.count;
+    SCRATCH(double, factors, 3 * waves);
+    double *last = factors + waves, *before = last + waves;
+    EACH(n, waves)
+        factors[n] = 2 * cos(2 * M_PI * (a.first_turns + n * a.step)), last[n] = before[n] = 0;
+    EACH(k, count) {  // by Goertzel's recurrence
+        SIMD()
+        EACH(n, waves) before[n] = a.signal.f[k] + factors[n] * last[n] - before[n];
+        double *next = before;
+        before = last, last = next;
+    }
+    EACH(n, waves) {
+        Complex back = cexp(-2 * M_PI * I * (a.first_turns + n * a.step));
+        a.sums.z[n] = (last[n] - back * before[n]) *
+                      cexp(-M_PI * I * (a.first_turns + n * a.step) * (count - 1));
+    }
+    return 0;
+}
+
+// The two sums that explain most together, as one * count + other. They are `least` apart or more,
+// and `likeness` is what each reads of one that is so many places away.
+KERNEL(best_pair, "zdn>n", Array sums, likeness; long least) {
+    long count = a.sums.count, best = 0;
+    NEED(a.likeness.count == count && a.least > 0);
+    double most = 0;
+    for (long apart = a.least; apart < count; apart++) {
+        double like = a.likeness.d[apart], weight = 1 / (1 - like * like);
+        EACH(at, count - apart) {
+            Complex one = a.sums.z[at], other = a.sums.z[at + apart];
+            double both = weight * (norm2(one) + norm2(other) - 2 * like * creal(one * conj(other)));
+            if (both > most) most = both, best = at * count + at + apart;
+        }
+    }
+    return best;
 }
 
 KERNEL(amplitudes, "fxnxD", Array signals; double turns; long length; double scale; Array sizes) {

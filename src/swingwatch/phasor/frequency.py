@@ -1,13 +1,15 @@
 """From what sensors report to frequency deviations that can be believed, for streams and files."""
 
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, hann, medians
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, hann, medians, ranges, reals
 from swingwatch.native import frames, spans
+from swingwatch.native.rows import whole_steps
 from swingwatch.signals.pace import LEAST_RATE, LEVEL, MOST_MOVES, beats, made_up, runs_of
 from swingwatch.signals.resampling import in_long_runs, resample
 
@@ -50,8 +52,7 @@ def believable(
     angles = hz if angle_rad is None else np.ascontiguousarray(angle_rad, np.float32)
     limits = PLAUSIBLE_HZ, 0.99 * WILD_HZ, COARSE_STEP_HZ, STEP_SLACK
     spans.oddities(hz, angles, *limits, values, counts := np.empty((len(hz), 4), np.int64))
-    # With fewer of each than this, no rule below could change a row.
-    is_odd = counts >= (1, WILD_S * rate // 2 - 1, _fewest_held(rate), hz.shape[1])
+    is_odd = counts >= _fewest_oddities(rate, hz.shape[1])
     if not np.count_nonzero(is_odd):
         return values
     is_far, may_be_wild, may_be_held, is_coarse = is_odd.T
@@ -72,6 +73,12 @@ def believable(
     if len(rows := is_coarse.nonzero()[0]):
         values[rows] = _frequency_from_angle(values[rows], angles[rows].astype(float), rate)
     return values
+
+
+@lru_cache(maxsize=32)
+def _fewest_oddities(rate: int, samples: int) -> Ints:
+    """With fewer of each, no rule of `believable` could change a row."""
+    return np.array([1, WILD_S * rate // 2 - 1, _fewest_held(rate), samples])
 
 
 def _fewest_held(rate: int) -> int:
@@ -106,9 +113,11 @@ def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) ->
 
 
 def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
-    """[sensor, sample] deviations over whole seconds, in absolute Hz at RATE_HZ."""
+    """[sensor, sample] deviations over whole seconds, in absolute Hz at RATE_HZ. It may spoil
+    them."""
     if rate == RATE_HZ:
-        return deviation_hz + nominal_hz[:, None]
+        deviation_hz += nominal_hz[:, None]
+        return deviation_hz
     # Resampling blurs the steps and corners by which filled rows are known, so they are found here.
     known, runs = np.isfinite(deviation_hz), runs_of(deviation_hz)
     whole = deviation_hz if known.all() else bridged(deviation_hz, known)
@@ -169,11 +178,10 @@ def _clear_wild(values: Floats, rows: Ints, rate: int) -> None:
     unlike a swing's. The stretches beside it go too, as they hold its start and its end."""
     if values.shape[1] <= (length := WILD_S * rate):
         return
-    own = values[rows]
-    is_wide = np.fmax.reduce(own, 1) - np.fmin.reduce(own, 1) > 4 * WILD_HZ
-    if not len(rows := rows[is_wide]):
+    lows, highs, _ = ranges(values)
+    if not len(rows := rows[(highs - lows)[rows] > 4 * WILD_HZ]):
         return
-    changes = np.diff(bridged(own := own[is_wide], np.isfinite(own)), prepend=np.nan)
+    changes = np.diff(bridged(own := values[rows], np.isfinite(own)), prepend=np.nan)
     changes[:, 0] = 0
     stretches = sliding_window_view(changes, length, axis=1)[:, ::rate]
     at, seconds = (medians(abs(stretches)) > WILD_HZ).nonzero()
@@ -184,8 +192,8 @@ def _clear_wild(values: Floats, rows: Ints, rate: int) -> None:
 
 
 def in_whole_steps(values: Floats, step_hz: float) -> Flags:
-    steps = values / step_hz
-    return np.asarray(~(np.abs(steps - np.rint(steps)) > STEP_SLACK).any(axis=1))
+    whole_steps(reals(values), step_hz, STEP_SLACK, found := np.empty(len(values), np.bool_))
+    return found
 
 
 def _frequency_from_angle(reported: Floats, angle_rad: Floats, rate: int) -> Floats:

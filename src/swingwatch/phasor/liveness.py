@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import fft
 
-from swingwatch.arrays import INDUCED_KV, LIVE_SHARE, Flags, Floats, bridged, hann
+from swingwatch.arrays import INDUCED_KV, LIVE_SHARE, Flags, Floats, bridged, hann, ranges
 
 RATED_SHARE = 1 / 3  # of a voltage's rating. Under it, the line is dead
 NEIGHBOUR_SHARE = 0.04  # the same without a rating, of the highest voltage beside it
@@ -97,11 +97,13 @@ def find_dead(
 
     `highest_kv` gives the highest voltage in the area or file, and is seldom called.
     """
-    lows, highs = np.fmin.reduce(kv, 1, initial=MOST_KV), np.fmax.reduce(kv, 1, initial=0)
-    is_steady = (lows > ratings.surely_live_kv) & (highs < STEADY * lows)
-    if np.count_nonzero(is_steady) == len(kv):
+    lows, highs, _ = (figures := ranges(kv)).tolist()
+    is_high = min([*lows, MOST_KV]) > ratings.surely_live_kv
+    if is_high and all(
+        high < STEADY * min(low, MOST_KV) for low, high in zip(lows, highs, strict=True)
+    ):
         return None
-    lows = np.maximum(lows, 0)
+    lows, highs = figures[0].clip(0, MOST_KV), np.maximum(figures[1], 0)
     is_suspect = (lows < RATED_SHARE * ratings.rated_kv) | (lows < LIVE_SHARE * ratings.level_kv)
     is_suspect |= lows == 0
     is_suspect |= highs - lows > 4 * lows * np.where(lows < INDUCED_KV, LOW_NOISE, MOST_NOISE)

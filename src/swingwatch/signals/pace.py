@@ -73,6 +73,9 @@ def coarse_steps(changes: NDArray[Any], known: Flags) -> Floats:
 def made_up(values: Floats, rate: int, runs: Runs | None = None) -> Flags:
     """The rows that were held or filled with a line. The values have NaN in their gaps."""
     found, runs = np.zeros(values.shape, np.bool_), runs or runs_of(values)
+    level, _, _, straight = runs.longest.tolist()
+    if max(level, default=0) < LEAST_ROWS and max(straight, default=0) < rate // 2:
+        return found
     # A signal is worth a closer look if a run is longer than its share of such rows makes likely.
     is_rare = (runs.counts / values.shape[1]) ** runs.longest < RARE
     is_rare |= runs.longest >= LINE_S * rate - 2
@@ -114,9 +117,10 @@ def proven_rates(values: Floats, rate: int) -> Floats:
     newest = np.ascontiguousarray(values[:, -rate - 3 :], np.float64)
     spans.zigzags(newest, FINEST, UNROUNDED, counts)
     # One fine step among the newest rows spares the search for one among all.
-    if not len(rows := ((counts[0] <= SPIKES) & (counts[1] == 0)).nonzero()[0]):
+    turns, fine_steps = counts.tolist()
+    if not (rows := [at for at, own in enumerate(turns) if own <= SPIKES and not fine_steps[at]]):
         return rates
-    for row, step in zip(rows.tolist(), steps_of(values[rows]).tolist(), strict=True):
+    for row, step in zip(rows, steps_of(values[rows]).tolist(), strict=True):
         if not 0 < step < UNROUNDED:
             given = np.flatnonzero(np.isfinite(values[row]))
             moves = np.flatnonzero(abs(own := np.diff(values[row, given])) > SAME)

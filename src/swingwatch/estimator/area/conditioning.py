@@ -11,6 +11,7 @@ from swingwatch.estimator.area.kernels import Bends, bends
 from swingwatch.estimator.area.mending import Mended, long_gaps, mend
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.native.swings import coverage
 from swingwatch.signals.pace import LEAST_RATE
 
 WINDOW = WINDOW_S * RATE_HZ
@@ -19,6 +20,7 @@ MAX_GAP_PATTERNS = 12  # each costs a linear solve
 MAX_BRIDGED, MAX_BRIDGED_AT_AN_END = 15, 2  # samples; a longer gap is a hole
 MIN_KNOWN = 10 * RATE_HZ
 NEWEST_S = 4  # a sensor speaks for the present if it has measured half of the last so many seconds
+_NEWEST = np.array([NEWEST_S * RATE_HZ])
 FROZEN = 30  # more samples without a bend than the liveliest sensor has
 RESOLUTION_HZ = 1e-7
 BRIDGE_REACH = 30
@@ -44,13 +46,14 @@ def condition(samples: Floats) -> Conditioned | None:
 
 def is_current(mended: Mended) -> Flags:
     """[sensor]: whether it measures often enough for the band, and up to the window's end."""
-    newest = mended.measured[:, -NEWEST_S * RATE_HZ :].sum(1)
-    return np.asarray((newest >= NEWEST_S * RATE_HZ // 2) & (mended.rates_hz >= LEAST_RATE))
+    newest = np.empty(len(mended.measured), np.float32)
+    coverage(mended.measured, _NEWEST, newest)
+    return np.asarray((newest >= 0.5) & (mended.rates_hz >= LEAST_RATE))
 
 
 def choose_current(mended: Mended) -> Conditioned | None:
     usable = is_current(mended)
-    return choose(mended if usable.all() else mended.of(usable))
+    return choose(mended if 0 not in usable.tobytes() else mended.of(usable))
 
 
 def choose(mended: Mended) -> Conditioned | None:
@@ -58,7 +61,7 @@ def choose(mended: Mended) -> Conditioned | None:
     if not known.size:
         return None
     holes, bridged_share = np.zeros(known.shape[1], np.bool_), 0.0
-    if not known.all():
+    if 0 in known.tobytes():
         rows = _best_covered(known)
         usable, holes = _coverage(known[rows])
         if (~holes[-WINDOW:]).sum() < MIN_KNOWN:
@@ -67,11 +70,11 @@ def choose(mended: Mended) -> Conditioned | None:
         bridged_share = np.count_nonzero(~(known[rows] | holes)) / deviations.size
     elif len(known) > MAX_SENSORS:
         deviations = deviations[_best_covered(known)]
-    own = bends(deviations)
+    own = mended.bends if deviations is mended.deviations_hz else bends(deviations)
     sound = _sound(own)
     noise_hz = own.sums[sound] / own.sizes.shape[1] + RESOLUTION_HZ
     weights = np.minimum(1, lower_median(noise_hz) / noise_hz)
-    kept = deviations if sound.all() else deviations[sound]
+    kept = deviations if 0 not in sound.tobytes() else deviations[sound]
     return Conditioned(kept, weights, holes, bridged_share)
 
 
@@ -132,17 +135,17 @@ def _curve(lines: Floats, gaps: Ints) -> Floats:
 
 def _sound(own: Bends) -> Flags:
     """Leaves out sensors that froze, or leapt, while the others did not."""
-    sound: Flags = own.zeros <= 2 * own.zeros.min() + FROZEN
+    sound: Flags = own.zeros <= 2 * min(own.zeros.tolist()) + FROZEN
     sizes, last = own.sizes, own.sizes.shape[1] - 1
     means = own.sums / (last + 1)
-    if not (own.largest > tuning.SPIKE * means).any():
+    if not np.count_nonzero(own.largest > tuning.SPIKE * means):
         return sound
     rows, at = np.divmod((sizes > tuning.SPIKE * means[:, None]).ravel().nonzero()[0], last + 1)
     moments = np.bincount(at).nonzero()[0]
     around = sizes.take(moments[:, None] + np.arange(-3, 4), 1, mode="clip")[sound]
     others = np.sort(around.max(2), axis=0)[(len(around) - 1) // 2]
     leaps = sizes[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]
-    if not leaps.any():
+    if not np.count_nonzero(leaps):
         return sound
     # A leap is over at once. A swing that starts sharply at one plant goes on bending.
     rows, after = rows[leaps], np.minimum(at[leaps, None] + np.arange(3, RATE_HZ), last)

@@ -45,7 +45,8 @@ class Prelude:
             if is_disturbed and not self._was_disturbed:
                 self._hidden_hz = self._latest_hz if end in self._ends else ()
                 self._latest_hz, self._ends = self._lasting_hz, range(end, end + MARKED_S)
-            self._lasting_hz = tuple(swings["hz"][swings["kind"] >= SUSTAINED].tolist())
+            told = zip(swings["hz"].tolist(), swings["kind"].tolist(), strict=True)
+            self._lasting_hz = tuple([hz for hz, kind in told if kind >= SUSTAINED])
             self._end, self._was_disturbed = end, is_disturbed
         unwatched_hz = found.tones_hz if self._is_blind else ()
         return unwatched_hz + (self._latest_hz + self._hidden_hz) * (end in self._ends)

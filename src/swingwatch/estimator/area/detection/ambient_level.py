@@ -65,12 +65,16 @@ class AmbientLevel:
         self.names, self._table, live_kv = _restored(stored)  # the table has four such parts
         self._live = LiveLevels(live_kv)
         self._noise_powers = np.zeros(FILTERS_HZ.shape)  # of the frequency's sensors
+        self._powers: Floats | None = None
         self.follow(self.names)
 
     def powers(self) -> Floats:
-        mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
-        learnt = (mean * looks + self._default_sum) / (looks + self._default_looks)
-        return np.asarray(np.maximum(np.minimum(learnt, self._most), self._least))
+        """They are kept until more is learnt, and must not be written to."""
+        if self._powers is None:
+            mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
+            learnt = (mean * looks + self._default_sum) / (looks + self._default_looks)
+            self._powers = np.maximum(np.minimum(learnt, self._most), self._least)
+        return self._powers
 
     def without_dead(self, readings: Sequence[Readings], is_new: bool) -> list[Readings]:
         """A voltage's level is a share of what it was while it was learnt, and of nothing else."""
@@ -91,7 +95,7 @@ class AmbientLevel:
 
     def learn_mean(self, powers: Floats, usable: Flags) -> None:
         mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
-        new = usable * _LOOKS_A_WINDOW
+        new, self._powers = usable * _LOOKS_A_WINDOW, None
         np.minimum(looks + new, _MOST_LOOKS, out=looks)
         mean += (powers - mean) * new / (looks + 1e-12)
 
@@ -137,6 +141,7 @@ class AmbientLevel:
         return msgspec.msgpack.encode(stored)
 
     def _bound(self, view: int) -> None:
+        self._powers = None
         floor, looks = np.exp(self._table[LOG_FLOOR, view]), self._table[FLOOR_LOOKS, view, :, :1]
         most = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(looks, 1))) ** 2
         noise = np.maximum(floor[0], 2 * self._noise_powers[view, 0])

@@ -15,6 +15,7 @@ REACH = WINDOW_S * RATE_HZ
 SHORTEST = 8  # fewer samples give a spectrum with no bins
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
 _TURNS: list[float] = TURNS.tolist()
+_BORDERS: list[float] = ((TURNS[1:] + TURNS[:-1]) / 2).tolist()
 LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
 NOISE_FILTER = -4  # 3.3 Hz: above the modes, and below half of any stream's rate
 MEAN_OVER_QUANTILE = -1 / np.log(1 - FLOOR_QUANTILE)  # of the power of noise
@@ -28,8 +29,14 @@ def gain(turns: Floats | float) -> Floats:
 def between(turns: float, levels: Floats) -> float:
     """What each filter has, at a frequency among them. Beyond them, it is the nearest one's."""
     above = min(max(bisect(_TURNS, turns), 1), len(_TURNS) - 1)
-    (low, high), (first, second) = _TURNS[above - 1 : above + 1], levels[above - 1 : above + 1]
+    low, high = _TURNS[above - 1 : above + 1]
+    first, second = levels.item(above - 1), levels.item(above)
     return float(first + (second - first) * min(max((turns - low) / (high - low), 0), 1))
+
+
+def nearest(turns: float) -> int:
+    """The filter."""
+    return bisect(_BORDERS, turns)
 
 
 def _filters() -> Floats:

@@ -3,19 +3,13 @@
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Singles
+from swingwatch.native.swings import best_pair, wave_sums
 
 LENGTH = WINDOW_S * RATE_HZ
 STEP_HZ, REACH_HZ, LEAST_APART_HZ = 0.004, 0.16, 0.035
 MOST_LEFT = 0.05  # two swings leave at most this share of what one leaves
 _OFFSETS_HZ = np.arange(-REACH_HZ, REACH_HZ, STEP_HZ)
-_TIME_S = (np.arange(LENGTH) - (LENGTH - 1) / 2) / RATE_HZ
-# A wave is one over whole seconds times one within a second, so it takes two small tables.
-_SECONDS_S, _WITHIN_S = _TIME_S[::RATE_HZ], _TIME_S[:RATE_HZ] - _TIME_S[0]
-_RADIANS = -2j * np.pi * np.r_[_SECONDS_S, _WITHIN_S]
-_WAVES = np.exp(np.outer(_RADIANS, _OFFSETS_HZ))
 _SHAPES = np.sinc(WINDOW_S * (_OFFSETS_HZ[:, None] - _OFFSETS_HZ))  # what each reads of another
-_LIKENESS = 2 * np.triu(_SHAPES, 2)
-_WEIGHTS = np.triu(1 / (1 - _LIKENESS**2 / 4), 2)
 
 
 def beating_pair_hz(changes: Singles, hz: float) -> tuple[float, float] | None:
@@ -23,21 +17,19 @@ def beating_pair_hz(changes: Singles, hz: float) -> tuple[float, float] | None:
 
     One swing that grows or fades is best fitted by two that are hardly apart.
     """
-    waves = _WAVES * np.exp(hz * _RADIANS)[:, None]
-    by_second = changes[-LENGTH:].reshape(WINDOW_S, -1) @ waves[WINDOW_S:].view(float)
-    sums: Complexes = (by_second.view(complex) * waves[:WINDOW_S]).sum(0)
-    powers = abs(sums) ** 2
-    parts = sums.view(float).reshape(-1, 2)
-    pairs = (powers[:, None] + powers - _LIKENESS * (parts @ parts.T.copy())) * _WEIGHTS
-    pair = list(divmod(int(pairs.argmax()), len(sums)))
-    near, far = sorted(_OFFSETS_HZ[pair].tolist(), key=abs)
+    sums = np.empty(len(_OFFSETS_HZ), np.complex128)
+    wave_sums(changes[-LENGTH:], (hz - REACH_HZ) / RATE_HZ, STEP_HZ / RATE_HZ, sums)
+    one, other = divmod(best_pair(sums, _SHAPES[0], 2), len(sums))
+    near, far = sorted([_OFFSETS_HZ.item(one), _OFFSETS_HZ.item(other)], key=abs)
     if abs(far - near) < LEAST_APART_HZ:
         return None
-    are_two = _left(sums, pair) < MOST_LEFT * _left(sums, [int(powers.argmax())])
+    like, first, second = _SHAPES.item(one, other), sums.item(one), sums.item(other)
+    pair = (first - like * second) * _SHAPES[one] + (second - like * first) * _SHAPES[other]
+    loudest = abs(sums).argmax()
+    left_by_one = _energy(sums - sums[loudest] * _SHAPES[loudest])
+    are_two = _energy(sums - pair / (1 - like**2)) < MOST_LEFT * left_by_one
     return (hz + near, hz + far) if are_two else None
 
 
-def _left(sums: Complexes, places: list[int]) -> float:
-    """The energy in this band that steady swings at those offsets do not explain."""
-    shapes = _SHAPES[:, places]
-    return float(np.linalg.norm(sums - shapes @ np.linalg.solve(shapes[places], sums[places])) ** 2)
+def _energy(sums: Complexes) -> float:
+    return float(np.vdot(sums, sums).real)

@@ -39,7 +39,7 @@ def find_bursts(changes: Singles, rate: int, least: Floats) -> list[Burst]:
     if changes.shape[1] < BLOCKS:
         return []
     slowest_gain = 2 * math.sin(math.pi * min(FAST_ABOVE_HZ / rate, 0.5))
-    if not len(rows := _likely_rows(changes, least * slowest_gain)):
+    if not len(rows := _likely_rows(changes, least, slowest_gain)):
         return []
     uneven, lengths = changes[rows], LENGTHS[LONGEST_S * rate >= LENGTHS]
     found: dict[int, Burst] = {}
@@ -51,12 +51,16 @@ def find_bursts(changes: Singles, rate: int, least: Floats) -> list[Burst]:
     return list(found.values())
 
 
-def _likely_rows(changes: Singles, least_changes: Floats) -> Ints:
+def _likely_rows(changes: Singles, least: Floats, least_gain: float) -> Ints:
     """This only spares work, above all in a fault, which makes every row uneven at once."""
     figures = variances(changes, np.array([changes.shape[1] // BLOCKS]), UNEVEN, BLOCKS)
-    loudest, _, usual = figures[0].T
-    if not len(rows := (loudest > np.maximum(UNEVEN * usual, least_changes**2 / 4)).nonzero()[0]):
-        return np.asarray(rows)
+    found = [
+        row
+        for row, (loudest, _, usual) in enumerate(figures[0].tolist())
+        if loudest > UNEVEN * usual and loudest > (least.item(row) * least_gain) ** 2 / 4
+    ]
+    if not len(rows := np.array(found, np.int64)):
+        return rows
     own = changes[rows]
     own -= own.sum(1, keepdims=True) / own.shape[1]
     level = abs(own).max(1, keepdims=True) / 4

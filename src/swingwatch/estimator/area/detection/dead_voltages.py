@@ -11,7 +11,7 @@ from itertools import chain
 
 import numpy as np
 
-from swingwatch.arrays import INDUCED_KV, LIVE_SHARE, Floats, Readings
+from swingwatch.arrays import INDUCED_KV, LIVE_SHARE, Floats, Readings, ranges
 from swingwatch.estimator.area.detection.voltage import MAX_VOLTAGES
 
 NEW_LEVEL = 3.0  # after a change by this factor, its noise is another share of it
@@ -38,7 +38,7 @@ class LiveLevels:
         keys = iter(self._keys)
         for own in readings:
             if (kv := own.voltage_kv) is not None:
-                lows, highs = np.fmin.reduce(kv, 1).tolist(), np.fmax.reduce(kv, 1).tolist()
+                lows, highs, _ = ranges(kv).tolist()
                 for row, (low, high, key) in enumerate(zip(lows, highs, keys, strict=False)):
                     old_kv = levels_kv[key] = self.levels_kv.get(key, 0.0)
                     if high >= low and not (old_kv < NEW_LEVEL * low and high < NEW_LEVEL * old_kv):

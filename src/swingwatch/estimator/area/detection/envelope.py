@@ -62,6 +62,12 @@ class SeenSwing:
     image_hz: float = math.nan
     kind: int = OSCILLATING  # of a fast one, by `lasting_kind`. A slow one goes by its history
 
+    def but(self, **changes: object) -> "SeenSwing":
+        """As `LocalFit.but`."""
+        changed = object.__new__(SeenSwing)
+        vars(changed).update(vars(self), **changes)
+        return changed
+
     def exceeds(self, other: "SeenSwing", times: float = 1.0) -> bool:
         """In any quantity."""
         return any(getattr(self, size) > times * getattr(other, size) for size in SIZES)

@@ -5,7 +5,6 @@ here are natural logarithms.
 """
 
 import math
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -212,7 +211,7 @@ def _stray_rows(swing: SeenSwing, usual: Reading, told: Swings) -> list[tuple[fl
     if any(same_swing(hz, usual.hz) for hz in told["hz"][told["kind"] != OSCILLATING].tolist()):
         return []
     share = min(usual.share / share_of_large(swing), 1)
-    return [_row(replace(swing, hz=usual.hz), SUSTAINED, share=share)]
+    return [_row(swing.but(hz=usual.hz), SUSTAINED, share=share)]
 
 
 def _warning_rows(swing: SeenSwing, odds: Odds) -> list[tuple[float, ...]]:

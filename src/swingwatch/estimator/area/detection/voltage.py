@@ -37,7 +37,8 @@ def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
             parts.append(resample(kv, own.rate))
     if not names:
         return None
-    return Voltages(tuple(names[:MAX_VOLTAGES]), np.concatenate(parts)[:MAX_VOLTAGES])
+    whole = parts[0] if len(parts) == 1 else np.concatenate(parts)
+    return Voltages(tuple(names[:MAX_VOLTAGES]), whole[:MAX_VOLTAGES])
 
 
 def drop_switching(changes: Singles, least_ambient: Floats, end: int, earlier: Jumps) -> Jumps:

@@ -9,7 +9,6 @@ import runpy
 import shutil
 import subprocess
 import tempfile
-from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -22,6 +21,7 @@ from support.site import Site
 # Before any test imports numpy: the package limits BLAS to one thread, and on a busy machine
 # more threads make a two-second test take minutes.
 import swingwatch  # noqa: F401
+from swingwatch.phasor import transport
 
 CLONE_NEWNET = 0x40000000
 CORES = len(os.sched_getaffinity(0))
@@ -85,6 +85,7 @@ def pytest_collection_modifyitems(items):
 
 
 def pytest_collection_finish():
+    CLOCKS.uninstall()
     gc.freeze()  # or each full collection would stop a test to look through all the others
 
 
@@ -92,8 +93,14 @@ def pytest_collection_finish():
 def pytest_runtest_protocol(item):
     """A cluster of real processes keeps the real time, so its test must too."""
     is_real = "site" in item.fixturenames or item.get_closest_marker("real_time")
-    is_shielded = inspect.iscoroutinefunction(item.obj) and not is_real
-    with CLOCKS.without_stalls() if is_shielded else nullcontext():
+    if is_real or not inspect.iscoroutinefunction(item.obj):
+        return (yield)
+
+    def arrival_s(notes, by_the_kernel=transport._arrival_s):
+        return (real_s := by_the_kernel(notes)) and CLOCKS.shown_at(real_s)
+
+    with CLOCKS.without_stalls(), pytest.MonkeyPatch.context() as patch:
+        patch.setattr(transport, "_arrival_s", arrival_s)
         return (yield)
 
 

@@ -11,6 +11,7 @@ from support.archive import eventually
 
 from swingwatch.config import Stream
 from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.phasor import streams
 from swingwatch.phasor.codec.configuration import POLAR, Phasor, encode_configuration
@@ -87,7 +88,7 @@ async def running(rig, send, **stream):
 @pytest.fixture
 async def unheard(rig):
     """A `udp-listen` device that has sent nothing yet."""
-    port = pmu.free_port()
+    port = free_port()
     sending = {"port": port, "transport": "udp-listen"}
     async with running(rig, lambda sent: pmu.send_datagram(port, sent), **sending) as site:
         await eventually(lambda: site.area.reader._links[0]._port)

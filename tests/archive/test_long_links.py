@@ -26,6 +26,7 @@ async def rig(tmp_path, monkeypatch):
     monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1600)
     async with open_rig(tmp_path, monkeypatch) as rig:
         monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 5)
+        monkeypatch.setattr("swingwatch.archive.sender.RESEND_S", 5)
         monkeypatch.setattr("swingwatch.archive.store.repair.ARRIVAL_S", 5)
         description = describe_local(
             Simulated(areas=2, standbys=True), private_loopback_subnet(), 1

@@ -28,7 +28,7 @@ def assert_all_start(site):
     site.start(*site.machines)
     within(10, site.ended)
     assert [site.printed(name)[-200:] for name in site.ended()] == []
-    assert site.wait(60) is None
+    assert site.wait() is None
 
 
 def test_op13_machines_that_are_named_like_nodes_start(site):

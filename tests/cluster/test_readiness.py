@@ -8,6 +8,7 @@ import time
 
 import pytest
 from support.site import patiently, within
+from support.waiting import PROGRAM_PATIENCE_S
 
 from swingwatch.cluster.presence import holder
 from swingwatch.cluster.supervisor import FEWEST_FOR_A_FORK_SERVER
@@ -46,7 +47,7 @@ def test_bk2_the_wait_fails_while_a_mistake_blinds_a_machines_areas(utility):  #
     utility.init()
     utility.install()
     utility.start(*"abc")
-    assert utility.wait(90, "--without", 0, 3) is None
+    assert utility.wait(PROGRAM_PATIENCE_S, "--without", 0, 3) is None
     assert complains(utility, "`--without 0 3`")
 
 
@@ -100,7 +101,7 @@ def test_ta2_the_wait_fails_while_a_standby_lacks_one_of_its_streams(utility):  
     assert patiently(lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
     utility.sources[1]._talk = lambda link, _: link.close()  # it takes no further client
     utility.start("west")
-    assert utility.wait(90, "--without", 6) is None
+    assert utility.wait(PROGRAM_PATIENCE_S, "--without", 6) is None
     assert complains(utility, "standby-6 lacks frames")
 
 

@@ -97,7 +97,7 @@ def test_ad59_patching_every_machine_loses_no_sample_and_no_vote(site):
     site.launch()
     from_s, machines = int(time.time()), ["east", "west", "a", "b", "c"]
     assert follow(site, PATCH, MACHINES=" ".join(machines)) == machines
-    assert site.wait(120) is None
+    assert site.wait() is None
     to_s = int(time.time())
     for area in load_config(site.root).area_ids():
         [(first_s, _)] = patiently(lambda area=area: ranges_past(area, to_s))

@@ -10,10 +10,11 @@ import pandas as pd
 import pytest
 from support.forms import EPOCH, T
 from support.known import xfail_always
-from support.pmu import free_port, until
+from support.pmu import until
 
 import swingwatch
 from swingwatch.config import NodeContext
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.splitter import Splitter
 from tests.nodes.test_splitter import install_local, laid_out
 from tests.phasor.test_second_voltages import HZ, voltages

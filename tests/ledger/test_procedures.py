@@ -54,7 +54,7 @@ def test_a_member_that_is_moved_off_a_machine_of_its_own_joins_once(site):
     assert within(30, site.ended) == ["old"]
     assert "has no nodes any more" in site.printed("old")
     assert not list((site.folder / "old").rglob("ledger-2.key"))
-    assert site.wait(60) is None
+    assert site.wait() is None
     assert 1 <= site.log("new", "ledger-2").count("copying the ledger") <= 2
 
 
@@ -64,7 +64,7 @@ def test_the_manuals_steps_grow_the_ledger_to_five(site):
     site.init()
     site.install("operator", "d", "e")
     site.start("d", "e")
-    assert site.wait(60) is None
+    assert site.wait() is None
     assert site.roll(*"abc") is None
 
 

@@ -13,6 +13,7 @@ from swingwatch.cluster.description import Description, configure
 from swingwatch.cluster.local import install_local
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.splitter import AreaStreams, Splitter
 from swingwatch.phasor.codec.configuration import (
@@ -88,7 +89,7 @@ async def test_the_splitter_asks_for_the_whole_names_of_stations_that_start_alik
 
 @pytest.mark.parametrize("second", [{}, {"stations": ["PMU 0", "PMU 1", "PMU 2"]}])
 async def test_two_areas_listen_on_one_udp_port(tmp_path, second):
-    port, listen = pmu.free_port(), {"transport": "udp-listen"}
+    port, listen = free_port(), {"transport": "udp-listen"}
     config = laid_out(listen | {"idcode": 1}, listen | {"idcode": 2} | second, port=port)
     async with behind_a_splitter(tmp_path, config) as areas:
         for idcode, area in enumerate(areas, 1):
@@ -104,7 +105,7 @@ def test_areas_with_ports_of_their_own_need_no_splitter():
 
 
 async def test_a_splitter_keeps_the_frames_that_get_no_configuration(tmp_path):
-    port, listen = pmu.free_port(), {"transport": "udp-listen"}
+    port, listen = free_port(), {"transport": "udp-listen"}
     config = laid_out(listen | {"idcode": 1}, listen | {"idcode": 2, "stations": [2]}, port=port)
     whole, shared = (pmu.frames(pmu.configuration(idcode=n), 0, 1) for n in (1, 2))
     kept, runs = tmp_path / "data/splitter-0/unread.c37", []
@@ -121,7 +122,7 @@ async def test_a_splitter_keeps_the_frames_that_get_no_configuration(tmp_path):
 async def test_an_area_hears_of_the_frames_that_its_splitter_could_not_give_it(
     tmp_path, monkeypatch, why
 ):
-    port, old = pmu.free_port(), pmu.configuration(2)
+    port, old = free_port(), pmu.configuration(2)
     new, dropped = replace(old, stations=old.stations[:: -1 if why == "undivided" else 1]), []
     config = laid_out({"transport": "udp-listen", "stations": [1, 2]}, port=port)
     async with behind_a_splitter(tmp_path, config) as (area,):
@@ -145,7 +146,7 @@ async def test_an_area_hears_of_the_frames_that_its_splitter_could_not_give_it(
 
 
 async def test_each_area_gets_the_rulings_on_its_own_stations(tmp_path):
-    port, old = pmu.free_port(), pmu.configuration(2, format=POLAR)
+    port, old = free_port(), pmu.configuration(2, format=POLAR)
     new = replace(old, stations=(old.stations[0], replace(old.stations[1], nominal_hz=50)))
     config = laid_out(*({"transport": "udp-listen", "stations": [n]} for n in (1, 2)), port=port)
     async with behind_a_splitter(tmp_path, config) as areas:

@@ -13,7 +13,6 @@ from support.pmu import (
     configuration,
     drained,
     frames,
-    free_port,
     reading,
     run_of,
     until,
@@ -24,6 +23,7 @@ from swingwatch.cluster.local import install_local, lay_out_server
 from swingwatch.cluster.survey import troubles
 from swingwatch.config import NodeContext, Stream
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes.splitter import AreaStreams, Splitter
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.data import layout_of

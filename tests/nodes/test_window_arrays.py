@@ -13,6 +13,8 @@ from bench.cost.meter import Meter, counting_arrays, counting_calls
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
 
+pytestmark = pytest.mark.real_time  # or the calls within the tests' clocks would count too
+
 AREAS, SEED, AREA = 24, 1, 5
 WARM_UP_S, SECONDS = 40, 76  # between them, one fault and its ringdown
 FRONT_END = "decode", "cut out", "mend", "report", "health"

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -11,11 +10,12 @@ from contextlib import contextmanager
 from importlib.util import find_spec
 
 import pytest
-from support.pmu import drained, free_port, reading
+from support.pmu import drained, reading
 
 from swingwatch.config import C37Output
 from swingwatch.gateway.outputs.c37 import ResultServer
 from swingwatch.gateway.outputs.points import Snapshot
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor.codec.data import layout_of
 
 # pypmu uses a name that Python 3.10 removed.
@@ -67,7 +67,7 @@ def running(script):
 
 @pytest.mark.slow
 async def test_its_device_delivers_samples(script):
-    port = free_port(socket.SOCK_STREAM)
+    port = free_port()
     with running(script(DEVICE, port)):
         async with reading({"port": port}) as reader:
             run, *_ = await drained(reader, 5)
@@ -77,7 +77,7 @@ async def test_its_device_delivers_samples(script):
 
 
 async def test_its_receiver_decodes_our_output(script):
-    output = C37Output(port=free_port(socket.SOCK_STREAM))
+    output = C37Output(port=free_port())
     server = ResultServer(output, [], time.time, lambda: Snapshot(None, None, []))
     serving = asyncio.create_task(server.run("127.0.0.1"))
     command = [sys.executable, "-c", script(RECEIVER, output.port)]

@@ -7,6 +7,7 @@ import struct
 import pytest
 from support import pmu
 
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor import streams
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE
 from swingwatch.phasor.codec.framing import Command
@@ -29,7 +30,7 @@ class Device(pmu.Device):
 async def test_wc6_a_link_that_does_not_deliver_a_command_is_dialled_again(monkeypatch):
     for name in "SILENCE_S", "CONFIGURATION_S":  # so that nothing else ends the connection
         monkeypatch.setattr(streams, name, 3600)
-    device, port = Device(config := pmu.configuration()), pmu.free_port()
+    device, port = Device(config := pmu.configuration()), free_port()
     async with (
         device.on_tcp() as commands,
         pmu.reading({"port": commands, "transport": "tcp+udp", "listen_port": port}),

@@ -13,13 +13,13 @@ from support.pmu import (
     drained,
     fed,
     frames,
-    free_port,
     reading,
     send_datagram,
     stamped,
     until,
 )
 
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor import streams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck

@@ -14,12 +14,12 @@ from support.pmu import (
     drained,
     fed,
     frames,
-    free_port,
     reading,
     stamped,
     until,
 )
 
+from swingwatch.net.addresses import free_port
 from swingwatch.nodes import splitter_unread as unread
 from swingwatch.phasor import streams
 from swingwatch.phasor.buffer import SampleBuffer

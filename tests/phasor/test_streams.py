@@ -11,12 +11,12 @@ from support.pmu import (
     configuration,
     drained,
     frames,
-    free_port,
     reading,
     send_datagram,
     until,
 )
 
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor import drift, streams
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
@@ -127,7 +127,7 @@ async def test_a_wrong_idcode_is_named(monkeypatch):
 
 
 async def test_it_waits_for_a_device_and_reads_the_configuration_afresh_after_a_break():
-    device, port = Device(CONFIG), free_port(socket.SOCK_STREAM)
+    device, port = Device(CONFIG), free_port()
     async with reading({"port": port}) as reader:
         await until(lambda: "connection refused" in reader.problems()[0])
         async with device.on_tcp(port):

@@ -12,13 +12,13 @@ from support.pmu import (
     configuration,
     drained,
     frames,
-    free_port,
     reading,
     send_datagram,
     until,
 )
 
 from swingwatch.config import Stream
+from swingwatch.net.addresses import free_port
 from swingwatch.phasor import streams, transport
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE

@@ -21,7 +21,7 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.disk import DiskTrouble
-from swingwatch.gateway.follow import open_session
+from swingwatch.gateway.follow import LONGEST_LINE_BYTES, SILENCE_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import Head, Unavailable, plan_append
 from swingwatch.ledger.etcd import Pair
@@ -266,10 +266,10 @@ class Rig:
 
     async def get(self, path, number=0, **options):
         """A gateway that has lost the ledger must be prompt, unless another process works."""
-        is_aside = path.partition("?")[0].endswith(ASIDE)
-        if is_aside or not (self.links[number].cut or self.links[number].lagging):
-            patience_s = PROGRAM_PATIENCE_S if is_aside else PATIENCE_S
-            options.setdefault("timeout", aiohttp.ClientTimeout(total=patience_s))
+        if path.partition("?")[0].endswith(ASIDE):
+            options["timeout"] = aiohttp.ClientTimeout(total=PROGRAM_PATIENCE_S)
+        elif self.links[number].cut or self.links[number].lagging:
+            options.setdefault("timeout", aiohttp.ClientTimeout(sock_read=SILENCE_S))
         async with self.session.get(self.urls[number] + path, **options) as response:
             is_json = response.content_type == "application/json"
             body = await response.read()
@@ -288,6 +288,11 @@ async def gateway_rig(root, areas=AREAS, **settings):
         setattr(config.gateway, name, value)
     certify_all(root, config)
     async with AsyncExitStack() as exits:
-        rig = Rig(root, config, await exits.enter_async_context(open_session()))
+        session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            timeout=aiohttp.ClientTimeout(connect=PATIENCE_S, sock_read=PATIENCE_S),
+            read_bufsize=LONGEST_LINE_BYTES,
+        )
+        rig = Rig(root, config, await exits.enter_async_context(session))
         exits.push_async_callback(rig.stop)
         yield rig

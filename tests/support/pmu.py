@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 from itertools import groupby
 
 import numpy as np
+from support.waiting import PATIENCE_S
 
 from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
@@ -117,12 +118,6 @@ class Device(asyncio.DatagramProtocol):
             transport.close()
 
 
-def free_port(kind=socket.SOCK_DGRAM):
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
 def send_datagram(port, datagram, source="127.0.0.1"):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.bind((source, 0))
@@ -143,7 +138,7 @@ async def reading(*settings):
 
 
 async def until(condition):
-    async with asyncio.timeout(20):
+    async with asyncio.timeout(PATIENCE_S):
         while not condition():
             await asyncio.sleep(0.002)
 

@@ -180,12 +180,12 @@ class Site:
         self.start(*self.machines)
         self.must("status", "--dir", self.operator, "--wait", PROGRAM_PATIENCE_S)
 
-    def wait(self, seconds=90, *options):
+    def wait(self, seconds=PROGRAM_PATIENCE_S, *options):
         """What `status --wait` complains of, or None if it passes."""
         status, text = self.command("status", "--dir", self.operator, "--wait", seconds, *options)
         return text[-300:] if status else None
 
-    def roll(self, *machines, seconds=90):
+    def roll(self, *machines, seconds=PROGRAM_PATIENCE_S):
         """The manual's loop. Returns what broke it, or None."""
         for machine in machines:
             self.restart(machine)

@@ -21,9 +21,11 @@ _monotonic, _time, _sleep = time.monotonic, time.time, time.sleep
 class Clocks:
     def __init__(self):
         self.follow_real_time()
+        os.register_at_fork(after_in_child=self._drop_horizon)  # a child lacks the thread
 
     def follow_real_time(self):
         self._state = math.inf, 0.0  # the horizon, and the time that was left out
+        self._stalls = []
 
     def monotonic(self):
         horizon_s, lost_s = self._state
@@ -41,10 +43,17 @@ class Clocks:
         while (left_s := end_s - self.monotonic()) > 0:
             _sleep(left_s)
 
+    def shown_at(self, real_s):
+        """What `monotonic` showed when the real clock showed that."""
+        now_s = self.monotonic()
+        lost_s = sum(min(real_s, end) - start for start, end in self._stalls[:] if start < real_s)
+        return min(real_s - lost_s, now_s)
+
     def install(self):
-        """Before any module has bound the real ones."""
         time.monotonic, time.time, time.sleep = self.monotonic, self.time, self.sleep
-        os.register_at_fork(after_in_child=self._drop_horizon)  # a child lacks the thread
+
+    def uninstall(self):
+        time.monotonic, time.time, time.sleep = _monotonic, _time, _sleep
 
     @contextmanager
     def without_stalls(self):
@@ -58,15 +67,19 @@ class Clocks:
         self._epoch_s = max(_time() - _monotonic() for _ in range(3))  # a stall spoils one
         self._move_horizon()
         ticker.start()
+        self.install()
         try:
             yield
         finally:
             is_over.set()
             ticker.join()
             self.follow_real_time()
+            self.uninstall()
 
     def _move_horizon(self):
         (horizon_s, lost_s), now_s = self._state, _monotonic()
+        if now_s > horizon_s:
+            self._stalls.append((horizon_s, now_s))
         self._state = now_s + LONGEST_STALL_S, lost_s + max(0, now_s - horizon_s)
 
     def _drop_horizon(self):
@@ -74,4 +87,4 @@ class Clocks:
 
 
 CLOCKS = Clocks()
-CLOCKS.install()
+CLOCKS.install()  # until the tests are collected, for the modules that bind a clock as they load

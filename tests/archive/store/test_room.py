@@ -172,6 +172,7 @@ async def test_an_area_keeps_timely_samples_that_wrong_clocks_refuse(rig, error_
     rig.clock_errors_s = {}
     rig.start()
     await rig.deliver()
+    await rig.settled()
     assert await rig.replayed(0, 4) == rig.frames(0, 4)
 
 

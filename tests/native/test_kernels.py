@@ -9,7 +9,7 @@ from swingwatch.estimator.area.kernels import (
     bends,
     tapered_sums,
 )
-from swingwatch.native.signals import checksum
+from swingwatch.native.signals import checksum, intact_frames
 
 
 def test_arguments_of_a_wrong_number_or_type_are_refused():
@@ -32,6 +32,15 @@ def test_tapered_sums_are_their_sums():
     ages = np.arange(839, 0, -1)[:, None] - 0.5
     waves = np.sin(np.pi * np.minimum(ages / lengths, 1)) * np.exp(2j * np.pi * turns * ages)
     assert np.allclose(tapered_sums(signals, lengths, turns), signals @ waves)
+
+
+def test_intact_frames_end_at_another_head_a_wrong_checksum_or_a_part():
+    def frame(head):
+        return (body := head + b"body") + crc_hqx(body, 0xFFFF).to_bytes(2)
+
+    own, other = frame(b"ab"), frame(b"ac")
+    for rest in b"", other + own, own[:-1] + b"?" + own, own[:-1]:
+        assert intact_frames(3 * own + rest, len(own), b"ab") == 3
 
 
 def test_the_checksum_is_the_standard_librarys():

@@ -7,6 +7,7 @@ import pytest
 from bench.cost.area import replayed_area
 from bench.cost.frames import ORIGIN_S, real
 from bench.cost.meter import Meter
+from swingwatch.phasor import streams
 from swingwatch.phasor.streams import StreamLink
 
 STREAMS = 12
@@ -35,3 +36,25 @@ async def test_only_the_awaited_stream_is_read_until_it_has_come(tmp_path, reads
         area.draft(6, [source.take(6) for source in sources])
         assert area.samples.complete_until(ORIGIN_S + 6, ORIGIN_S + 6)
         assert len(reads) == STREAMS  # a frame may have come out of order
+
+
+async def test_a_stream_is_not_read_before_its_last_frame_can_have_come(tmp_path, reads):
+    sources = real(0, STREAMS, rings=False, streams=STREAMS)
+    configurations = [source.configuration for source in sources]
+    async with replayed_area(tmp_path, 0, 24, configurations, Meter(lambda: 0)) as area:
+        area.samples.reader.waited_s = dict  # the replay's clock is not the kernel's
+        for end in 2, 4:
+            area.close(end, end + 0.2, [source.take(end) for source in sources])
+        area.samples.wait_s()
+        reads.clear()
+        assert not area.samples.complete_until(ORIGIN_S + 6, ORIGIN_S + 6.1) and not reads
+        assert not area.samples.complete_until(ORIGIN_S + 6, ORIGIN_S + 6.21)
+        assert len(reads) == STREAMS
+
+
+def test_idle_links_are_checked_together_and_between_windows(monkeypatch):
+    wakes_s = set()
+    for now_s in ORIGIN_S + 2, ORIGIN_S + 7.3, ORIGIN_S + 19:
+        monkeypatch.setattr(streams.time, "time", lambda now_s=now_s: now_s)
+        wakes_s.add(round(now_s + streams._until_check_s(), 2))
+    assert len(wakes_s) == 1 and 1 < wakes_s.pop() % 2 < 1.5

@@ -13,7 +13,7 @@ ODD = [np.nan, np.inf, -np.inf, 0, 0, 1e300, -3e38, 1e-320]
 ODD_COUNTS = [-(2**63), -1, 0, 1, 2, 3, 7, 2**31, 2**63 - 1]
 
 
-def calls(rng, frames, samples, spans, checksum):
+def calls(rng, frames, samples, spans, signals):
     def d(*shape):
         values = rng.normal(size=shape).round(rng.integers(4)) * rng.choice([1, 1, 1, 99], shape)
         return np.where(
@@ -37,7 +37,8 @@ def calls(rng, frames, samples, spans, checksum):
     )
     taps = d(outputs, period + 2 * reach)
     return [
-        (checksum, content),
+        (signals.checksum, content),
+        (signals.intact_frames, content, size, content[:reach]),
         (frames.read_pairs, content, size, places, d(r, 2), d(r, n), d(r, n)),
         (frames.raised_bits, content, size, rng.integers(-1, size // 2 + 2, r)),
         (frames.power, d(r, n), d(r, n), d(r, n), d(r, n), 1e6, 1e7, d(4, r, n)),
@@ -86,7 +87,7 @@ def main(folder, seed, count):
     rng, done, refused = np.random.default_rng(int(seed)), Counter(), 0
     np.seterr(all="ignore")
     while done.total() + refused < int(count):
-        for kernel, *arguments in (listed := calls(rng, frames, samples, spans, signals.checksum)):
+        for kernel, *arguments in (listed := calls(rng, frames, samples, spans, signals)):
             if rng.random() < 0.5:
                 at = rng.integers(len(arguments))
                 arguments[at] = spoilt(rng, arguments[at])

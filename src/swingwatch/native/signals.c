@@ -81,3 +81,11 @@ INLINE long checksum_of(const unsigned char *bytes, long count) {
 }
 
 KERNEL(checksum, "b>n", Array content) { return checksum_of(a.content.b, a.content.count); }
+
+KERNEL(intact_frames, "bnb>n", Array content; long size; Array head) {
+    NEED(0 < a.size && a.head.count <= a.size);
+    long found = 0, most = a.content.count / a.size;
+    for (const unsigned char *at = a.content.b; found < most; at += a.size, found++)
+        if (memcmp(at, a.head.b, a.head.count) || checksum_of(at, a.size)) break;
+    return found;
+}

@@ -5,6 +5,7 @@ from enum import IntEnum
 from operator import itemgetter
 
 from swingwatch.native.signals import checksum as checksum
+from swingwatch.native.signals import intact_frames
 
 SYNC = 0xAA
 VERSION_2005, VERSION_2011, VERSION_2024 = 1, 2, 3
@@ -165,13 +166,9 @@ class FrameSplitter:
 
 def _frames_like(first: bytes, content: bytes, start: int) -> list[bytes]:
     """The intact frames with the same head as `first` that lie back to back from `start`."""
-    size, head, frames = len(first), head_of(first), []
-    for at in range(start, len(content) - size + 1, size):
-        frame = content[at : at + size]
-        if not frame.startswith(head) or checksum(frame):
-            break
-        frames.append(frame)
-    return frames
+    size = len(first)
+    end = start + size * intact_frames(memoryview(content)[start:], size, head_of(first))
+    return [content[at : at + size] for at in range(start, end, size)]
 
 
 def _end_under_one_checksum(content: bytes, start: int) -> int:

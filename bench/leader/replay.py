@@ -18,6 +18,7 @@ from bench.leader.crowd import CYCLE_S, Crowd
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.local import lay_out
 from swingwatch.ledger.chain import Head, plan_append
+from swingwatch.protocol.area import RESTING_PHASE_S
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import FromArea, ToArea
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadRecent
@@ -88,7 +89,8 @@ class Replay:
             if self._has_standbys:
                 halves[~area] = self._crowd.resting(halves[area])
             for half, said in halves.items():
-                said.wall_s = said.steady_s = at_s = end + self._crowd.lag_s()
+                at_s = end + self._crowd.lag_s() + RESTING_PHASE_S * said.is_resting
+                said.wall_s = said.steady_s = at_s
                 payload = _encode(self._crowd.address(NAME, half, said))
                 self._at(at_s, partial(self._deliver, half, payload))
         self._at(end + STEP_S - EARLY_S, self._close)

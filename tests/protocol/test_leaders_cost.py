@@ -3,10 +3,19 @@
 import sys
 from contextlib import contextmanager
 
+import numpy as np
+from support.estimates import honest_fits, participants
+
+from bench.delay.timeline import target_in
 from bench.leader.crowd import ENDS, Crowd
 from bench.leader.replay import Replay
 from bench.protocol.trial import AREAS, fits
 from swingwatch.estimator import count
+from swingwatch.estimator.certify import sources
+from swingwatch.estimator.flows import Flow, SwingFlows
+from swingwatch.estimator.in_process import play_round
+from swingwatch.estimator.model import SUSTAINED, SWING
+from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.messages import Target
 
 WINDOWS = 4
@@ -71,3 +80,40 @@ def test_late_votes_are_counted_once_and_no_target_waits_for_that(monkeypatch):
         assert answered(replay, since) == WINDOWS
         assert WINDOWS < steps.count("count") <= 2 * WINDOWS
         assert sum("count" in each and "target" in each for each in polls) == WINDOWS  # the plan's
+
+
+def test_a_source_that_was_sought_ahead_is_the_same_and_is_not_sought_again(monkeypatch):
+    fits, swings = honest_fits(40), np.zeros(1, SWING)
+    swings["hz"], swings["mhz"], swings["over_ambient"], swings["kind"] = 1.4, 20, 30, SUSTAINED
+    fits[3] = fits[3].but(swings=swings, flows=[SwingFlows(1.4, (Flow("unit", 1.0, False),))])
+    respondents, searches, find = participants(fits), [], sources.find_source
+    monkeypatch.setattr(sources, "find_source", lambda *a: searches.append(a) or find(*a))
+
+    def solved(works_ahead):
+        solve = Solve("window", range(40), 4, {a: own.report for a, own in respondents.items()})
+        while not solve.done:
+            while works_ahead and solve.work_ahead(may_count=True):
+                pass
+            play_round(solve, respondents)
+        searches.clear()
+        return solve.conclude(), len(searches)
+
+    (ahead, left), (plain, needed) = solved(True), solved(False)
+    assert ahead == plain and [notice.source_areas for notice in ahead.notices] == [[3]]
+    assert (left, needed) == (0, 1)
+
+
+def test_the_first_targets_do_not_wait_for_the_checkpoint_of_all_the_reports(monkeypatch):
+    steps, checkpoint = [], Solve.checkpoint
+    monkeypatch.setattr(Solve, "checkpoint", lambda it: steps.append(it.round) or checkpoint(it))
+
+    class Noting(Replay):
+        def _send(self, area, message):
+            if target := target_in(message):
+                steps.append(f"target {target.round}")
+            super()._send(area, message)
+
+    replay = warm_replay(100, 0.015, Noting)
+    steps.clear()
+    replay.run(2)
+    assert list(dict.fromkeys(steps))[:3] == ["target 0", 0, 1]

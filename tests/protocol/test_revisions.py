@@ -6,6 +6,7 @@ import pytest
 
 from bench.notices.cluster import START, Conduct, fit_of, play
 from swingwatch.estimator import count, solve
+from swingwatch.estimator.certify.sources import SourceSearch
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.flows import Flow, SwingFlows
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED, LocalFit
@@ -55,7 +56,7 @@ def test_a_tiny_flow_costs_nothing(caplog):
 
 
 def test_a_failed_search_for_the_source_costs_only_the_source(monkeypatch):
-    monkeypatch.setattr(solve, "name_sources", lambda *_: 1 / 0)
+    monkeypatch.setattr(SourceSearch, "name", lambda *_: 1 / 0)
     ringing = Conduct(reporting(votes=[(0.5, 7, 0.2, 30)]))
     outcome = played(dict.fromkeys(range(AREAS), ringing) | {HONEST: Conduct(SWINGING)})
     assert all_name_the_swing(outcome)

@@ -108,17 +108,23 @@ class Attempt:
             self._conclude(solve, out_of_time=True)
             return Step()
         if not rounds.advance(now_s):
-            return Step(rounds.while_waiting(now_s))
+            first = [] if self._checkpoints_sent else self._checkpoints(solve)
+            return Step(checkpoints=first) if first else Step(rounds.while_waiting(now_s))
         if solve.done:
             step = Step()
             self._conclude(solve)
         else:
             step = Step(targets=rounds.targets(now_s))
-        # A solve with no deadline, or with no rounds, is simply done again.
-        if (self.subject.attempt, self.version) == (None, 1) and (solve.round or not solve.done):
-            deltas, self._inherited = [*self._inherited, solve.checkpoint()], []
-            step.checkpoints = [self._numbered(delta) for delta in deltas]
+        # The first checkpoint has all the reports, so the first targets do not wait for it.
+        step.checkpoints = self._checkpoints(solve) if solve.round else []
         return step
+
+    def _checkpoints(self, solve: Solve) -> list[Checkpoint]:
+        """A solve with no deadline, or with no rounds, has none. It is simply done again."""
+        if (self.subject.attempt, self.version) != (None, 1):
+            return []
+        deltas, self._inherited = [*self._inherited, solve.checkpoint()], []
+        return [self._numbered(delta) for delta in deltas]
 
     def _begin(self) -> Solve:
         self._span_s = max(WINDOW_S, median_low(self.reports.spans_s.values() or [0]))

@@ -28,7 +28,7 @@ FRESH_S = 2 * STEP_S - EARLY_S  # after a window's end: until the next but one c
 ABSENT_S = 10.0
 
 
-@dataclass
+@dataclass(slots=True)
 class _Half:
     said: WindowClosed | None = None  # the newest
     # The first and last ends of its unbroken run of windows with samples.
@@ -58,29 +58,35 @@ class Pair:
         self._called_end, self._reported_end, self._sound_at_s = -inf, -inf, {}
 
     def closed(self, half: int, said: WindowClosed, now_s: float) -> None:
-        own = self._linked.setdefault(half, _Half())
+        own = self._linked.get(half) or self._linked.setdefault(half, _Half())
         is_repeat = own.said is not None and own.said.end == said.end
         if not said.is_resting and said.end > self._reported_end:
             self._reported_end = said.end
             self._lag_s = now_s - self._called_at_s if said.end == self._called_end else 0.0
         own.said = own.said if is_repeat and said.is_resting else said
         if said.whole_sensors is not None:
-            counts = own.whole_sensors | {said.end: said.whole_sensors}
-            own.whole_sensors = {
-                end: n for end, n in counts.items() if abs(said.end - end) <= 2 * STEP_S
-            }
+            own.whole_sensors[said.end] = said.whole_sensors
+            for end in tuple(own.whole_sensors):
+                if abs(said.end - end) > 2 * STEP_S:
+                    del own.whole_sensors[end]
         if said.report or said.is_resting:
             is_unbroken = said.end - own.last_end <= STEP_S
             own.first_end, own.last_end = own.first_end if is_unbroken else said.end, said.end
-            self._sound_at_s = {~half: now_s} | self._sound_at_s | {half: now_s}
+            self._sound_at_s.setdefault(~half, now_s)
+            self._sound_at_s[half] = now_s
         else:
             own.first_end, own.last_end = inf, -inf
 
     def _whole_sensors(self) -> dict[int, int]:
         """One half reports later than the other, so they are counted in a window that both have."""
-        first, standby = (self._linked.get(half, _Half()) for half in (self._area, ~self._area))
-        end = max(first.whole_sensors.keys() & standby.whole_sensors.keys(), default=-1)
-        return {half: own.whole_sensors.get(end, 0) for half, own in self._linked.items()}
+        if len(self._linked) < 2:
+            return dict.fromkeys(self._linked, 0)
+        first, standby = (
+            self._linked[self._area].whole_sensors,
+            self._linked[~self._area].whole_sensors,
+        )
+        end = max(first.keys() & standby.keys(), default=-1)
+        return {self._area: first.get(end, 0), ~self._area: standby.get(end, 0)}
 
     def choose(self, now_s: float | None) -> None:
         whole = self._whole_sensors()
@@ -132,8 +138,10 @@ class Pair:
         return max(self._linked, key=lambda h: (self._linked[h].last_end, h == self.speaker))
 
     def old_swing(self) -> OldSwing | None:
-        offered = (own.said.old_swing for own in self._linked.values() if own.said)
-        return next(filter(None, offered), None)
+        for own in self._linked.values():
+            if own.said and own.said.old_swing:
+                return own.said.old_swing
+        return None
 
     def is_filling(self, now_s: float) -> bool:
         """Whether a half has samples, but not yet a whole window of them."""

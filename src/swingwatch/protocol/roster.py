@@ -119,6 +119,7 @@ class Roster:
         self.sizes: dict[int, int] = {}  # sensors, where the description gives them
         self._extras_s: dict[int, float] = {}
         self._lag_s = 0.0  # that more than f areas have
+        self._behind_at_s = -inf  # the latest of any area
         self._clocks_end = 0
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
@@ -226,8 +227,8 @@ class Roster:
 
     def is_overloaded(self, since_s: float) -> bool:
         """Whether more areas than may lie have said since then that they are behind."""
-        behind = sum(presence.behind_at_s >= since_s for presence in self.linked.values())
-        return behind > self.hostile_budget
+        behind = (presence.behind_at_s >= since_s for presence in self.linked.values())
+        return self._behind_at_s >= since_s and sum(behind) > self.hostile_budget
 
     def recorded(self, end: int) -> None:
         """An area that was too slow for this window would be too slow to revise one."""
@@ -272,7 +273,8 @@ class Roster:
         if now_s is not None:
             for end, report in said.late_reports:
                 self.heard.add(half, end, False, report, now_s)
-            presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
+            if said.is_behind:
+                presence.behind_at_s, self._behind_at_s = now_s, max(now_s, self._behind_at_s)
         presence.is_out_of_step = now_s is None or not -DEADLINE_S < said.end - now_s < 1
         is_current, pair = not (said.end % STEP_S or presence.is_out_of_step), self._pairs.get(area)
         if pair and is_current and now_s is not None:

@@ -125,7 +125,7 @@ class Rounds:
             return self.targets(now_s, REPEAT_S)
         self._admit_late_reports()
         may_count = now_s >= self._count_at_s
-        has_worked = self.solve.work_ahead(may_count=may_count)
+        has_worked = self.solve.work_ahead(self._roster.lines, may_count=may_count)
         self._work_at_s = now_s if has_worked else inf if may_count else self._count_at_s
         return []
 

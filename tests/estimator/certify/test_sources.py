@@ -5,7 +5,7 @@ import pytest
 from swingwatch.arrays import RATE_HZ, Terminals
 from swingwatch.config import Line
 from swingwatch.estimator.area.energy_flow import energy_flows
-from swingwatch.estimator.certify.sources import find_source, name_sources
+from swingwatch.estimator.certify.sources import SourceSearch, find_source
 from swingwatch.estimator.flows import (
     MAX_FLOW_BYTES,
     MAX_FLOWS,
@@ -115,7 +115,7 @@ def test_a_limit_cycle_shares_the_source_of_its_notice_and_a_ringdown_does_not(p
         kind="sustained", frequency_hz=HZ, amplitude_mhz=10, confirmed=True, witnesses=5, areas=[3]
     )
     flows = {3: encode_flows([SwingFlows(HZ, (Flow("unit", 1.0, False),))])}
-    name_sources([mode], [], [notice], flows, {})
+    SourceSearch(flows, {}).name([mode], [], [notice])
     assert mode.source_areas == named
 
 
@@ -129,7 +129,7 @@ def test_pc56_a_decoy_at_the_edge_of_a_swing_frames_no_bystander(decoy_hz, named
     }
     lines = {area: [Line(terminal="tie", to_area=far)] for area, (*_, far) in readings.items()}
     decoy = Notice(kind="growing", frequency_hz=decoy_hz, amplitude_mhz=1, witnesses=1, areas=[9])
-    name_sources([], [], [decoy], flows, lines)
+    SourceSearch(flows, lines).name([], [], [decoy])
     assert decoy.source_areas == named
 
 

@@ -1,10 +1,12 @@
 """Candidate modes, and the rules that both series apply to them."""
 
 import math
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.estimator.certify.backing import backed
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak, Poll
@@ -17,8 +19,7 @@ ERRORS_IN_95 = 1.96
 ERRORS_IN_QUARTILES = 1.35
 
 
-@dataclass(frozen=True, kw_only=True)
-class Candidate:
+class Candidate(Struct, frozen=True, kw_only=True):
     peak: Peak
     certificate: Certificate | None
     objection: str | None  # why it may not be published
@@ -33,7 +34,7 @@ class Candidate:
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
     may_warn: bool = True  # false if only a rough reading is low, since those run low
     span_s: int | None = None  # of the samples, where modes differ in that
-    ambient_fields: dict[str, Any] = field(default_factory=dict)  # of its Mode or Withheld
+    ambient_fields: dict[str, Any] = {}  # of its Mode or Withheld
 
 
 class Root(NamedTuple):

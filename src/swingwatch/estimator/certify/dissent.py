@@ -4,9 +4,8 @@ Honest areas also split, when they blur two close modes in different proportions
 trail from one side to the other and differ in frequency too, so neither case counts.
 """
 
-from dataclasses import replace
-
 import numpy as np
+from msgspec.structs import replace
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate

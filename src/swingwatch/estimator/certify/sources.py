@@ -11,6 +11,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -111,34 +112,44 @@ def driven_swings(
     return [*forced, *(mode for mode in withheld if mode.steady), *warnings]
 
 
-def name_sources(
-    modes: list[Mode],
-    withheld: list[Withheld],
-    notices: list[Notice],
-    reported: Mapping[int, bytes],
-    lines: Lines,
-    silent: Set[int] = frozenset(),
-    sizes_at: Callable[[float], SwingSizes] = lambda hz: SwingSizes({}, {}),
-) -> None:
-    """Fills in the source of what is forced, sustained or growing. A ringdown has none.
+class SourceSearch:
+    """It keeps what it finds, so that a leader can search while it waits for replies."""
 
-    `sizes_at` gives the size of a swing in each area.
-    """
-    if not (driven := driven_swings(modes, withheld, notices)):
-        return
-    swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}
-    found: dict[float, Source | None] = {}
-    level = [m for m in modes if m.damping_interval_pct[0] < 0 <= m.damping_pct]  # limit cycles
-    for number, swing in enumerate([*driven, *withheld, *level]):
-        hz = next((hz for hz in found if same_swing(hz, swing.frequency_hz)), swing.frequency_hz)
-        if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
-            flows = {area: _at(own, hz) for area, own in swings.items()}
-            is_cut = (
-                isinstance(swing, Notice) and not swing.confirmed and _is_cut(swings, flows, hz)
-            )
-            found[hz] = None if is_cut else _source_among(flows, lines, silent, sizes_at(hz))
-        if source := found.get(hz):
-            swing.source, swing.source_areas = source, [source.area]
+    def __init__(
+        self,
+        reported: Mapping[int, bytes],
+        lines: Lines,
+        silent: Set[int] = frozenset(),
+        sizes_at: Callable[[float], SwingSizes] = lambda hz: SwingSizes({}, {}),
+    ) -> None:
+        """`sizes_at` gives the size of a swing in each area."""
+        self.lines, self._reported, self._silent, self._sizes_at = lines, reported, silent, sizes_at
+        self._known: dict[tuple[float, bool], Source | None] = {}
+
+    def name(self, modes: list[Mode], withheld: list[Withheld], notices: list[Notice]) -> None:
+        """Fills in the source of what is forced, sustained or growing. A ringdown has none."""
+        driven = driven_swings(modes, withheld, notices)
+        found: dict[float, Source | None] = {}
+        level = [m for m in modes if m.damping_interval_pct[0] < 0 <= m.damping_pct]  # limit cycles
+        for number, swing in enumerate([*driven, *withheld, *level]):
+            own_hz = swing.frequency_hz
+            hz = next((hz for hz in found if same_swing(hz, own_hz)), own_hz)
+            if hz not in found and len(found) < MAX_SOUGHT and number < len(driven):
+                found[hz] = self._find(hz, isinstance(swing, Notice) and not swing.confirmed)
+            if source := found.get(hz):
+                swing.source, swing.source_areas = source, [source.area]
+
+    @cached_property
+    def _swings(self) -> dict[int, list[SwingFlows]]:
+        return {area: decode_flows(own)[:MAX_SWINGS] for area, own in self._reported.items()}
+
+    def _find(self, hz: float, is_unconfirmed: bool) -> Source | None:
+        if (hz, is_unconfirmed) not in self._known:
+            flows, source = {area: _at(own, hz) for area, own in self._swings.items()}, None
+            if not (is_unconfirmed and _is_cut(self._swings, flows, hz)):
+                source = _source_among(flows, self.lines, self._silent, self._sizes_at(hz))
+            self._known[hz, is_unconfirmed] = source
+        return self._known[hz, is_unconfirmed]
 
 
 def _at(swings: list[SwingFlows], hz: float) -> Flows:

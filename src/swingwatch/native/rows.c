@@ -42,7 +42,8 @@ KERNEL(whole_steps, "rxxB", Array values; double step, slack; Array found) {
     EACH(r, a.values.rows)
         IN_ITS_PRECISION(a.values, r * count, {
             long k = 0;
-            while (k < count && !(fabs(own[k] / a.step - rint(own[k] / a.step)) > a.slack)) k++;
+            for (; k < count; k++)
+                if (!isnan(own[k]) && fabs(own[k] / a.step - rint(own[k] / a.step)) > a.slack) break;
             a.found.b[r] = k == count;
         });
     return 0;

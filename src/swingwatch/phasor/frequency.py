@@ -69,7 +69,7 @@ def believable(
         own[:, 1:][held(repeats, still, rate)] = np.nan
         values[rows] = own
     if len(rows := (is_odd.any(1) & ~is_coarse).nonzero()[0]):  # it may have lost its odd values
-        is_coarse[rows] = in_whole_steps(values[rows], COARSE_STEP_HZ)
+        is_coarse[rows] = in_whole_steps(values, COARSE_STEP_HZ)[rows]
     if len(rows := is_coarse.nonzero()[0]):
         values[rows] = _frequency_from_angle(values[rows], angles[rows].astype(float), rate)
     return values

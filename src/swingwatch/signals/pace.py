@@ -208,8 +208,8 @@ def _often_rests(values: Floats, rate: int) -> Flags:
     """[signal]: whether about half of its rows are level or straight, as a filled one's are."""
     figures = np.zeros((6, len(values)))
     if (seconds := min((values.shape[1] - 2) // rate, RESTING_S)) > 0:
-        values = np.ascontiguousarray(values, np.float64)
-        samples.rests(values, rate, seconds, SAME, FINEST, SLACK, BLURRED, figures)
+        newest = np.ascontiguousarray(values[:, -seconds * rate - 2 :], np.float64)
+        samples.rests(newest, rate, seconds, SAME, FINEST, SLACK, BLURRED, figures)
     if not np.count_nonzero(is_often := figures[2:4] > RESTS):
         return np.asarray(is_often[0])
     steps, most_steps, blurred, rests, level, turning_back = figures

@@ -89,6 +89,8 @@ def _best_covered(known: Flags) -> Ints:
 def _coverage(known: Flags) -> tuple[Flags, Flags]:
     """The sensors that know about as much as the best one, and where any of them has a hole."""
     holes = long_gaps(known, MAX_BRIDGED + 1, MAX_BRIDGED_AT_AN_END + 1)
+    if holes.tobytes() == holes[0].tobytes() * len(holes):  # as those of one stream are
+        return np.ones(len(holes), np.bool_), holes[0]
     best = holes[holes[:, -WINDOW:].sum(1).argmin()]
     usable = ~(holes & ~best)[:, -WINDOW:].any(1)
     if usable.sum() > 2 * (whole := usable & ~(holes & ~best).any(1)).sum():
@@ -112,18 +114,21 @@ def _bridged(deviations: Floats, known: Flags, rows: Ints, holes: Flags) -> tupl
     A straight line there would look like a disturbance.
     """
     patterns: dict[bytes, list[int]] = {}
-    for row in rows.tolist():
-        patterns.setdefault((known[row] | holes).tobytes(), []).append(row)
-    fullest = sorted(patterns.values(), key=lambda own: -np.count_nonzero(known[own[0]] | holes))
+    flags, count = (known[rows] | holes).tobytes(), len(holes)
+    for at, row in enumerate(rows.tolist()):
+        patterns.setdefault(flags[at * count : (at + 1) * count], []).append(row)
+    fullest = [patterns[own] for own in sorted(patterns, key=lambda own: own.count(0))]
     parts = []
     for own in fullest[:MAX_GAP_PATTERNS]:
         lines, given = deviations[own], known[own[0]] & ~holes
-        if holes.any():
+        if np.count_nonzero(holes):
             lines = bridged(lines, given)
         if len(gaps := np.flatnonzero(~(given | holes))):
             lines[:, gaps] -= _curve(lines, gaps)
         parts.append(lines)
-    return np.concatenate(fullest[:MAX_GAP_PATTERNS]), np.concatenate(parts)
+    return np.concatenate(fullest[:MAX_GAP_PATTERNS]), (
+        parts[0] if len(parts) == 1 else np.concatenate(parts)
+    )
 
 
 def _curve(lines: Floats, gaps: Ints) -> Floats:

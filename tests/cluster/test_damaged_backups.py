@@ -34,10 +34,11 @@ async def full(rig):  # noqa: F811
     """Its backup has sealed records, flows, trends, an alarm, a hold and a note of a backlog."""
     await append_refusals(rig.ledger, 400, areas=1000)
 
-    async def is_sealed():
-        return (await rig.ledger.etcd.range(keys.SEALED)).kvs
+    async def has_two_segments():
+        """The mark is written once for each."""
+        return any(mark.version > 1 for mark in (await rig.ledger.etcd.range(keys.SEALED)).kvs)
 
-    await eventually(is_sealed)
+    await eventually(has_two_segments)
     await rig.ledger.events.add("alarms/0", b"raised")
     for name in FLOWS, TRENDS:
         await rig.archive.put_sealed(name, name.encode())

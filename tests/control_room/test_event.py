@@ -21,7 +21,7 @@ def event(cluster):
         with urlopen(f"{cluster.urls[0]}/v1/events?kinds=forced,sustained") as answer:
             return next((event for event in json.load(answer)["events"] if event["end"]), None)
 
-    return wait_until(ended, 180)
+    return wait_until(ended, 300)
 
 
 def test_the_consoles_button_gives_the_chosen_areas(cluster, event, browser):

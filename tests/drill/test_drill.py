@@ -36,7 +36,7 @@ def drill(*arguments):
 @pytest.mark.slow
 def test_the_short_drill_keeps_every_promise(tmp_path):
     status, report = drill(f"--dir={tmp_path}")
-    assert (status, report["failures"]) == (0, []), report
+    assert (status, report["failures"]) == (0, []), json.dumps(report)  # which is not cut
     assert not any(report["broken"].values())
     assert sum(tally["mid_solve"] for tally in report["kinds"].values()) >= 3
     assert report["modes_checked"] > 20

@@ -18,7 +18,9 @@ def record(published):
 
 
 @pytest.fixture
-def audit(cluster, capsys):
+def audit(cluster, published, capsys):
+    """Not in the first seconds, while ledger members are still joining."""
+
     def run(*options):
         dispatch(["audit", f"--dir={cluster.root}", *options])
         return capsys.readouterr().out

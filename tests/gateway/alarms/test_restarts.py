@@ -198,6 +198,7 @@ async def test_a_swing_of_an_hour_before_the_gateways_start_raises_its_alarm(rig
     rig.publish(count=3600 // STEP_S)
     rig.publish(mode(0.25, 4), count=3)  # its alarm shows that the gateway has judged all it will
     await rig.start(0)
+    await rig.settled()
     await until(lambda: [alarm for alarm in book(rig).active() if alarm.kind == "low_damping"])
     assert ("raised", "growing") in await happenings(rig)
 

@@ -4,14 +4,14 @@ import sys
 from contextlib import contextmanager
 
 import numpy as np
-from support.estimates import honest_fits, participants
+from support.estimates import MODES, honest_fits, participants
 
 from bench.delay.timeline import target_in
 from bench.leader.crowd import ENDS, Crowd
 from bench.leader.replay import Replay
 from bench.protocol.trial import AREAS, fits
 from swingwatch.estimator import count
-from swingwatch.estimator.certify import sources
+from swingwatch.estimator.certify import sources, survey
 from swingwatch.estimator.flows import Flow, SwingFlows
 from swingwatch.estimator.in_process import play_round
 from swingwatch.estimator.model import SUSTAINED, SWING
@@ -58,8 +58,8 @@ def test_an_area_costs_the_leader_few_calls_in_a_window():
 
 
 def test_late_votes_are_counted_once_and_no_target_waits_for_that(monkeypatch):
-    steps, survey = [], count.survey_window
-    monkeypatch.setattr(count, "survey_window", lambda *a: steps.append("count") or survey(*a))
+    steps, surveyed = [], count.survey_window
+    monkeypatch.setattr(count, "survey_window", lambda *a: steps.append("count") or surveyed(*a))
 
     class Noting(Replay):
         def _poll(self):
@@ -117,3 +117,17 @@ def test_the_first_targets_do_not_wait_for_the_checkpoint_of_all_the_reports(mon
     steps.clear()
     replay.run(2)
     assert list(dict.fromkeys(steps))[:3] == ["target 0", 0, 1]
+
+
+def test_the_plan_waits_for_no_candidate_that_its_votes_rule_out(monkeypatch):
+    fits, followed, follow = honest_fits(40), [], survey._follow
+    for area in range(6):  # over f, and under a quorum
+        fits[area] = fits[area].but(modes=np.vstack([fits[area].modes, [1.7, 6, 0.3, 9, 0, 1]]))
+    monkeypatch.setattr(survey, "_follow", lambda *a: followed.append(a[0].objection) or follow(*a))
+    respondents = participants(fits)
+    solve = Solve("window", range(40), 4, {a: own.report for a, own in respondents.items()})
+    while not solve.done:
+        play_round(solve, respondents)
+    assert followed == [None] * len(MODES)
+    assert len(solve.conclude().modes) == len(MODES)
+    assert followed[len(MODES) :] == ["too_few_witnesses"]

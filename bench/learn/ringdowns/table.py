@@ -39,7 +39,9 @@ def tabulated(case: Reported, seed: int, take: int) -> Table:
     with patch.object(survey, "judged", noted):
         for reports, truth in zip(played, case.truths, strict=True):
             estimates = LocalEstimates.read(list(range(areas)), reports)
-            history = survey.survey_window(estimates, areas // 10, history).history
+            surveyed = survey.survey_window(estimates, areas // 10, history)
+            history, peaks = surveyed.history, [each.peak for each in surveyed.candidates]
+            seen.sort(key=lambda it: peaks.index(it.candidate.peak))
             for it in (each for each in seen if each.kind != "forced"):
                 peak, certificate = it.candidate.peak, it.candidate.certificate
                 pct = peak.median_pct

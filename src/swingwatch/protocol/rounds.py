@@ -1,7 +1,7 @@
 """One solve's ADMM rounds: who has been asked, who has replied, and when to stop waiting."""
 
 from collections.abc import Iterable
-from itertools import islice
+from itertools import filterfalse, islice
 from math import ceil, inf
 
 from swingwatch.arrays import STEP_S
@@ -149,8 +149,8 @@ class Rounds:
 
     def _admit_late_reports(self) -> None:
         reports = self._reports.by_area
-        latest = list(islice(reversed(reports.items()), len(reports) - self._offered))
-        for area, report in reversed(latest):
-            if report:
+        latest = islice(reversed(reports), len(reports) - self._offered)
+        for area in reversed(list(filterfalse(self.solve.reported.__contains__, latest))):
+            if report := reports[area]:
                 self.solve.admit(area, report)
         self._offered = len(reports)

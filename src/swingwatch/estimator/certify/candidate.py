@@ -1,7 +1,9 @@
 """Candidate modes, and the rules that both series apply to them."""
 
 import math
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,13 +52,28 @@ class Survey:
     """What the local estimates alone say of one window."""
 
     poll: Poll
-    candidates: list[Candidate]  # best attended first
+    # Best attended first. Those that the votes alone rule out may not have been followed yet.
+    outline: list[Candidate]
     hostile: int  # the votes that liars can spoil
     silent: int  # the honest votes that may be missing
     judges_areas: bool = True  # each vote is its area's own, so the area answers for it
     is_settled: bool = True  # false just after a disturbance, when honest fits still stray far
     fitted_s: int | None = None  # the window's last seconds, to which one ringdown was fitted
-    history: SwingHistory = field(default_factory=SwingHistory)  # for the next window
+    finish: Callable[[], tuple[list[Candidate], SwingHistory]] | None = None
+
+    @property
+    def candidates(self) -> list[Candidate]:
+        """The outline is enough for the rounds, so only the record waits for these."""
+        return self._finished[0]
+
+    @property
+    def history(self) -> SwingHistory:
+        """For the next window."""
+        return self._finished[1]
+
+    @cached_property
+    def _finished(self) -> tuple[list[Candidate], SwingHistory]:
+        return self.finish() if self.finish else (self.outline, SwingHistory())
 
     def damping_range_pct(self, candidate: Candidate) -> tuple[float, float]:
         """Holds the honest areas' own estimate, and the truth 95 times in 100."""

@@ -57,13 +57,13 @@ def division_after(division: int, candidates: list[Candidate]) -> int:
     return min(division + 2, MOST_DIVISION) if is_divided else max(division - 1, 0)
 
 
-def excused(candidates: list[Candidate], may_err: list[bool], division: int) -> list[Candidate]:
+def excused(candidates: list[Candidate], may_err: bool, division: int) -> list[Candidate]:
     """Honest fits also fall into two groups in a short span, beside another swing, or where no free
     decay explains the samples. Nothing is published then either, as liars may be the cause, but
     they are not blamed for it. That passes in a few windows. Camps that keep coming back leave the
     monitor blind."""
-    own = [may for c, may in zip(candidates, may_err, strict=True) if c.objection == "second_camp"]
-    if not (own and all(own)) or division > EXCUSED_DIVISION:
+    is_divided = any(each.objection == "second_camp" for each in candidates)
+    if not (is_divided and may_err) or division > EXCUSED_DIVISION:
         return candidates
     unsettled = (None, "too_few_areas", "second_camp")
     return [

@@ -1,16 +1,18 @@
 """Each batch crosses between two centres once."""
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
 from support.archive import eventually, open_rig
-from support.known import comes, xfail_always
+from support.known import xfail_always
 
 from drill.centres import place
 from swingwatch.archive import messages
 from swingwatch.archive.client import Archive
-from swingwatch.archive.copies import fetch_some
+from swingwatch.archive.copies import Copies, fetch_some
+from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.server import Store
 from swingwatch.cluster.certificates import certify_all
@@ -85,12 +87,7 @@ async def test_two_stores_share_what_their_centre_has_missed(rig, crossed, monke
 
     monkeypatch.setattr("swingwatch.archive.store.repair.fetch_some", fetch_slowly)
     monkeypatch.setattr("swingwatch.archive.store.repair.FAR_NAMES", 2)
-    await rig.stop(*rig.far)
-    for store in rig.stores.values():
-        store.go_alone(True)
-    monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 0.05)
-    rig.feed(0, 100)
-    await rig.deliver()
+    await miss_a_hundred_batches(rig, monkeypatch)
     rig.start(*rig.far)
     await eventually(lambda: all(len(rig.held(name)) == 100 for name in rig.far))
     assert 100 <= len(crossed) < 150  # they overlap where they meet
@@ -189,7 +186,6 @@ async def test_an_erased_store_refills_without_the_link_whichever_it_is(rig, cro
     assert not crossed
 
 
-@xfail_always(reason="FL5: a download crosses a long link on one connection")
 async def test_a_gateway_reads_a_far_store_over_several_connections(rig):
     await rig.store_three_copies(0, 20)
     rig.config.named("gateway-0").site = rig.config.named(rig.near[0]).site
@@ -199,8 +195,7 @@ async def test_a_gateway_reads_a_far_store_over_several_connections(rig):
         assert all(link.stripes for link in archive._links.up.values())
 
 
-@xfail_always(reason="FL6: it waits until repair has brought its sources over the link")
-async def test_a_standby_needs_no_near_copy_of_what_the_other_half_has_stored(rig, monkeypatch):
+async def test_only_a_large_backlog_waits_until_its_near_store_is_rebuilt(rig, monkeypatch):
     async def copy_nothing(*_):
         return False
 
@@ -214,4 +209,85 @@ async def test_a_standby_needs_no_near_copy_of_what_the_other_half_has_stored(ri
     standby = rig.shipper(STANDBY)
     await eventually(lambda: len(standby._links.up) == 3)
     rig.feed(0, 20, STANDBY, step_s=20)
-    assert await comes(lambda: standby.ship() or not standby.waiting, 3)
+    monkeypatch.setattr("swingwatch.archive.comparer.CROSSING_S", 0.1)
+    monkeypatch.setattr("swingwatch.archive.comparer.RETRY_S", (0.1, 0.1))
+    with monkeypatch.context() as large:
+        large.setattr("swingwatch.archive.comparer.SMALL_BACKLOG_MS", 10_000)
+        large.setattr(
+            standby._comparer, "_spooled", list(rig.held(rig.far[0]) + rig.held(rig.far[1]))
+        )
+        (shipment,) = standby._shipments.values()
+        await eventually(lambda: shipment.compare_at_s > shipment.since_s + 0.5)
+        assert shipment.is_held
+    await rig.deliver(STANDBY)
+
+
+async def test_a_reader_fetches_nothing_from_afar_that_a_near_store_has(rig, crossed):
+    await rig.store_three_copies(0, 20)
+    span = 1000 * rig.origin_s, 1000 * (rig.origin_s + 20)
+    for store in rig.near[0], rig.far[0]:
+        rig.config.named("gateway-0").site = rig.config.named(store).site
+        crossed.clear()
+        async with Archive(rig.context("gateway-0")) as archive:
+            await eventually(lambda: len(archive._links.up) == 4)
+            await (copies := Copies(archive._links, 0)).look(span, lambda _: False)
+            assert await copies.peek(copies.pending[0]) and await copies.take()
+        assert not crossed
+
+
+async def test_a_paced_answer_is_awaited_although_later_ones_overtake_it(rig):
+    await rig.store_three_copies(0, 1)
+    rig.config.named("gateway-0").site = rig.config.named(rig.near[0]).site
+    async with Archive(rig.context("gateway-0")) as archive:
+        links, store = archive._links, rig.stores[rig.far[0]]
+        await eventually(lambda: len(links.up) == 4)
+        store._fetch = lambda *_: None
+        fetching = asyncio.create_task(links.ask(rig.far[0], messages.Fetch([]), 60))
+        await eventually(lambda: links._waiting)
+        await links.ask(rig.far[0], messages.GetStatus(), 60)
+        assert [asked.overtaken_s for asked in links._waiting.values()] == [math.inf]
+        fetching.cancel()
+
+
+async def miss_a_hundred_batches(rig, monkeypatch):
+    await rig.stop(*rig.far)
+    for store in rig.stores.values():
+        store.go_alone(True)
+    monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 0.05)
+    rig.feed(0, 100)
+    await rig.deliver()
+
+
+async def test_repair_asks_a_quick_far_store_for_ever_more_at_once(rig, monkeypatch):
+    counts = []
+
+    async def counted(links, store, names, timeout_s):
+        counts.append(len(names))
+        return await fetch_some(links, store, names, timeout_s)
+
+    monkeypatch.setattr("swingwatch.archive.store.repair.fetch_some", counted)
+    monkeypatch.setattr("swingwatch.archive.store.repair.FAR_NAMES", 2)
+    monkeypatch.setattr("swingwatch.archive.store.repair.FAR_FETCH_S", 1000)
+    monkeypatch.setattr("swingwatch.archive.store.repair.SHARED_FETCHES", 2)
+    await miss_a_hundred_batches(rig, monkeypatch)
+    rig.start(far := rig.far[0])
+    await eventually(lambda: len(rig.held(far)) == 100)
+    assert max(counts) >= 8
+
+
+async def test_after_a_cut_a_store_goes_by_no_poll_from_before_it(rig, monkeypatch):
+    store, ask, judged = rig.stores[rig.far[0]], StoreLinks.ask, []
+    (peer, *_), is_cut = store.peers.in_other_site, True
+
+    async def ask_unless_cut(links, name, request, *more):
+        if links is store.peers.links and name == peer.node.name:
+            if is_cut:
+                return None
+            judged.append(peer.settled)
+        return await ask(links, name, request, *more)
+
+    monkeypatch.setattr(StoreLinks, "ask", ask_unless_cut)
+    await eventually(lambda: not peer.settled)
+    before, is_cut = peer.latest, False
+    await eventually(lambda: any(judged))
+    assert not any(each is before for each in judged)

@@ -6,12 +6,11 @@ from math import inf
 from random import Random
 
 import pytest
-from support.known import xfail_always
 
-from swingwatch.net.spare import Pace, QueueGauge, Yielding
+from swingwatch.net.spare import LULL_EVERY_S, LULL_S, Pace, QueueGauge, Yielding
 
 STEP_S, ROUND_TRIP_S, MOST_QUEUE_S = 0.02, 0.1, 0.1
-SETTLED_S, END_S = 60, 300
+SETTLED_S, END_S, PACKET_BYTES = 60, 300, 1448
 BACKLOG, REPAIR = Yielding.BACKLOG, Yielding.REPAIR
 
 
@@ -88,26 +87,58 @@ def test_repair_finds_the_lulls_of_an_area_that_keeps_no_pace():
     assert longest_s < 2 and repair > 0.12
 
 
-def rate_at(loss):
-    """After ten seconds in which the delay never changed."""
-    pace, gauge = Pace(), QueueGauge()
-    for step in range(500):
-        gauge.note_delay(step * STEP_S, 0.2)
-        if step % 12 == 0:
-            gauge.note_packets(round(loss * 2 * step), 2 * step)
-        if pace.allows(step * STEP_S, gauge.queue_s, REPAIR):
-            pace.spend(20_000)
-    return pace.bytes_per_s
+def on_lossy_link(line_loss, senders, new_share=0.3, has_queue=False):
+    """Gives the share of the spare room that backlogs take, and the share of packets that overflow.
+    The senders open behind a full queue, or the link has none, so at first no delay guides them."""
+    chance, room = Random(2), 1e6 * STEP_S / PACKET_BYTES  # packets in a step
+    flows, counts = [Flow(BACKLOG) for _ in range(senders)], [[0, 0] for _ in range(senders)]
+    most_queued = has_queue * MOST_QUEUE_S / STEP_S * room
+    queued, taken, overflowed = most_queued, 0, 0
+    for flow in flows:
+        flow.pace.bytes_per_s = 1e6
+    for step in range(round(END_S / STEP_S)):
+        now_s, packets = step * STEP_S, [0] * senders
+        for at, flow in enumerate(flows):
+            if step % 3 == 0:
+                flow.gauge.note_delay(now_s, 0.2 + queued / room * STEP_S)
+            if step % 12 == 0:
+                flow.gauge.note_packets(now_s, *counts[at])
+            while flow.pace.allows_spare(now_s, flow.gauge, BACKLOG):
+                flow.pace.spend(PACKET_BYTES)
+                packets[at] += 1
+        offered = sum(packets) + new_share * room
+        excess = max(0, queued + offered - room - most_queued)
+        queued, loss = max(0, queued + offered - room - excess), line_loss + excess / offered
+        for own, count in zip(counts, packets, strict=True):
+            count += step % 3 == 0  # a probe
+            own[:] = own[0] + sum(chance.random() < loss for _ in range(count)), own[1] + count
+        if now_s >= SETTLED_S:
+            taken, overflowed = taken + sum(packets) - excess, overflowed + excess
+    total = room * (END_S - SETTLED_S) / STEP_S
+    return taken / total / max(0.01, 1 - new_share), overflowed / total
 
 
-@pytest.mark.parametrize(("loss", "yields"), [(0.01, False), (0.15, True)])
-def test_a_link_that_opens_behind_a_full_queue_yields_to_its_losses(loss, yields):
-    assert (rate_at(loss) < 10_000) == yields
+@pytest.mark.parametrize("senders", [1, 4])
+@pytest.mark.parametrize("has_queue", [False, True])
+@pytest.mark.parametrize("line_loss", [0.01, 0.08])
+def test_a_backlog_takes_the_spare_room_whatever_the_line_loses(line_loss, has_queue, senders):
+    taken, overflowed = on_lossy_link(line_loss, senders, has_queue=has_queue)
+    assert taken > (0.75 if has_queue else 0.4) and overflowed < (0.01 if has_queue else 0.06)
 
 
-@xfail_always(reason="FL1: a loss of over 5% is always taken for a full link")
-def test_a_backlog_moves_on_an_idle_link_that_loses_many_packets():
-    assert rate_at(0.08) > 100_000
+@pytest.mark.parametrize("has_queue", [False, True])
+def test_a_backlog_yields_on_a_link_that_new_samples_overfill(has_queue):
+    """It loses 15% with no backlog at all."""
+    overflow = 0.15 / 0.85
+    assert on_lossy_link(0, 1, 1 + overflow, has_queue)[1] < overflow + 0.03
+
+
+def test_only_a_lossy_link_has_lulls():
+    for resent, expected in (0, False), (20, True):
+        gauge = QueueGauge()
+        gauge.note_packets(LULL_EVERY_S - 1, 0, 0)
+        gauge.note_packets(LULL_EVERY_S + LULL_S / 2, resent, 100)
+        assert gauge.is_in_lull == expected
 
 
 def test_a_busy_process_still_reaches_its_least_rate():

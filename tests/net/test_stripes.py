@@ -1,6 +1,7 @@
 """A link that leaves its site runs over several connections."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager, closing
 from random import Random
 
@@ -126,3 +127,29 @@ async def test_new_samples_slow_down_for_a_queue_and_a_backlog_passes_between(
         assert link.unsent_bytes() > 0
         assert [(await far.messages.get())[1] for _ in range(2)] == [new, old]
         assert link.stripes._stripes[0] not in given  # which is for the probes
+
+
+async def test_a_peer_that_is_slow_to_read_its_probes_is_not_taken_for_a_queue(
+    tmp_path, monkeypatch
+):
+    delays_s = []
+    monkeypatch.setattr(QueueGauge, "note_delay", lambda _, __, delay_s: delays_s.append(delay_s))
+    async with linked(tmp_path) as (link, *_):
+        before_s = time.monotonic()
+        link.stripes._probe(1e12)
+        sending_s = time.monotonic() - before_s
+        time.sleep(1)
+        await eventually(lambda: delays_s)
+    assert delays_s[0] < sending_s + 0.5
+
+
+@pytest.mark.parametrize(("queue_s", "grows"), [(0, True), (1, False)])
+async def test_a_lossy_link_gets_more_stripes_while_it_has_room(
+    tmp_path, monkeypatch, queue_s, grows
+):
+    async with linked(tmp_path, 3) as (link, *_):
+        monkeypatch.setattr(QueueGauge, "is_lossy", True)
+        monkeypatch.setattr(QueueGauge, "lasting_queue_s", queue_s)
+        monkeypatch.setattr(stripes._Stripe, "has_room", lambda _: False)
+        link.send_spare(b"a", Yielding.BACKLOG)
+        assert bool(link.stripes._joining) == grows

@@ -98,7 +98,8 @@ class Inventory:
 class Archive:
     def __init__(self, context: NodeContext) -> None:
         context.follow(lambda: self._take_settings(context.config))
-        self._links = StoreLinks(context, unsent_bytes=1 << 20)
+        is_gateway = any(node.name == context.name for node in context.config.with_role("gateway"))
+        self._links = StoreLinks(context, unsent_bytes=1 << 20, may_stripe=is_gateway)
         self._prompt = set(self._links.stores)  # those that `batches` waits for
         self._doubts: list[str] | None = None
 

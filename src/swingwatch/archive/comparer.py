@@ -32,12 +32,14 @@ SHORTENED_BYTES_PER_S = 1e6  # of its own batches, at least. A core does over te
 STORED_TWICE = "cannot compare with the other half, so frames are stored twice"
 LOOK_AGAIN_S = 0.2
 CROSSING_S = 90.0  # for which the other half's batches may be on their way from another site
+SMALL_BACKLOG_MS = 30_000  # is then sent whole, and does not wait until a store has been rebuilt
 RETRY_S = (1.0, 10.0)  # while they are: a quarter of their age, within these bounds
 
 
 class Comparer:
-    def __init__(self, sender: Sender, half: int) -> None:
+    def __init__(self, sender: Sender, half: int, spooled: Collection[BatchName]) -> None:
         self._sender, self._links, self._half = sender, sender.links, half
+        self._spooled = spooled
         self._task: asyncio.Task[None] | None = None
         self._workers = Workers()
         self._shortening: asyncio.Task[None] | None = None
@@ -85,7 +87,8 @@ class Comparer:
                     enough = self._links.are_independent
                     await copies.look(span, enough, self._is_others, self._has_homes)
                     ready = self._not_crossing(due, copies)
-                    while ready and copies.pending and room_bytes > 0:
+                    copies.keep_only(merged(_span_of(each) for each in ready))
+                    while copies.pending and room_bytes > 0:
                         if batch := await copies.take():
                             sources.append(batch)
                             room_bytes -= len(batch.blob)
@@ -136,13 +139,14 @@ class Comparer:
         near = copies.heard - far if has_near_home else set()  # or nothing would ever come there
         crossing = copies.keep_only_safe(near or copies.heard)
         spans = merged((name.start_ms, name.end_ms) for name in crossing if far)
-        patience_s = math.inf if copies.catching_up & near else CROSSING_S
-        return [
-            each
-            for each in due
-            if not clipped(spans, (each.batch.name.start_ms, each.batch.name.end_ms))
-            or not _put_off(each, patience_s)
-        ]
+        is_coming = copies.catching_up & near and not self._is_small_and_overdue(due)
+        patience_s = math.inf if is_coming else CROSSING_S
+        return [e for e in due if not clipped(spans, _span_of(e)) or not _put_off(e, patience_s)]
+
+    def _is_small_and_overdue(self, due: list[Shipment]) -> bool:
+        totals_ms = itertools.accumulate(name.end_ms - name.start_ms for name in self._spooled)
+        is_overdue = any(time.monotonic() - each.since_s >= CROSSING_S for each in due)
+        return is_overdue and all(each <= SMALL_BACKLOG_MS for each in totals_ms)
 
     def _not_behind_slow_links(self, due: list[Shipment]) -> list[Shipment]:
         """After too few stores have answered. A link that is that slow needs no more to carry."""
@@ -150,6 +154,10 @@ class Comparer:
             return due
         self._sender.dial_all()
         return [each for each in due if not _put_off(each, CROSSING_S)]
+
+
+def _span_of(shipment: Shipment) -> Span:
+    return shipment.batch.name.start_ms, shipment.batch.name.end_ms
 
 
 def _put_off(shipment: Shipment, patience_s: float) -> bool:

@@ -9,7 +9,7 @@ from itertools import islice
 from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import MAX_NAMES, Fetch, Fetched, Find, Found
-from swingwatch.archive.spans import Span
+from swingwatch.archive.spans import Span, clipped
 
 NAMES_A_FETCH = 256
 THREADED_BYTES = 1 << 19  # a reply of this size is checked in a thread, while the next arrives
@@ -75,14 +75,18 @@ class Copies:
         listings = await self._links.ask_all(request, Found, enough, hoped_for=hoped_for)
         self.heard, self._failed, self._holders = set(listings), set(), defaultdict(list)
         self.catching_up = {store for store, found in listings.items() if found.is_catching_up}
-        for store, found in listings.items():
-            for name in await self._all_names(store, span, found):
+        for store in sorted(listings, key=self._links.is_far):  # the order in which they are asked
+            for name in await self._all_names(store, span, listings[store]):
                 if name not in self._given and is_wanted(name):
                     self._holders[name].append(store)
         self.pending = deque(sorted(self._holders, key=_order))
 
     def put_first_stored_first(self) -> None:
         self.pending = deque(sorted(self.pending, key=lambda name: self._stored_us.get(name, 0)))
+
+    def keep_only(self, spans: list[Span]) -> None:
+        """Those that have some of these times."""
+        self.pending = deque(n for n in self.pending if clipped(spans, (n.start_ms, n.end_ms)))
 
     def keep_only_safe(self, stores: set[str]) -> list[BatchName]:
         """Those that are on enough stores to be acknowledged, and on one of these, from which they
@@ -96,7 +100,8 @@ class Copies:
 
     async def peek(self, name: BatchName) -> Batch | None:
         """Any batch, pending or not."""
-        for store in sorted(self.heard) if name not in self._arrived else ():
+        stores = sorted(self.heard, key=lambda store: (self._links.is_far(store), store))
+        for store in stores if name not in self._arrived else ():
             try:
                 if batches := (await fetch_some(self._links, store, [name]))[0]:
                     return batches[0]
@@ -120,6 +125,7 @@ class Copies:
         soon = islice(self.pending, self._names_a_fetch)
         names = [n for n in soon if store in self._holders[n] and n not in self._arrived]
         self.names_asked += len(names)
+        self._links.widen(store)
         try:
             batches, answered = await fetch_some(self._links, store, names)
         except OSError:

@@ -23,6 +23,7 @@ HOPE_S = 1.0  # and how long, while those that matter most are still missing
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
 RANGES_BYTES = 4 << 20  # that a lying area's ranges can take in a reply, for each day of them
 LOOK_AGAIN_S = 1.0
+FETCH_STRIPES = 32
 R = TypeVar("R", bound=messages.StoreMessage)
 
 
@@ -31,6 +32,7 @@ class _Asked:
     link: Link
     answer: asyncio.Future[Reply | None]
     at_s: float
+    is_fetch: bool  # its answer may be paced, and is then overtaken by all but those of its kind
     overtaken_s: float = math.inf  # when a later request was answered, so this may never be
 
     def silent_for_s(self) -> float:
@@ -52,6 +54,9 @@ class StoreLinks:
         self.up: dict[str, Link] = {}
         self.ids = itertools.count(1)
         self._context, self._unasked, self._may_stripe = context, unasked, may_stripe
+        self._node = next(
+            (each for each in context.config.nodes if each.name == context.name), None
+        )
         days = context.config.archive.retention_s // 86_400
         self._limits = Limits(messages.MAX_MESSAGE_BYTES + days * RANGES_BYTES, 1e12, unsent_bytes)
         self._dialling: dict[str, asyncio.Task[None]] = {}
@@ -80,7 +85,7 @@ class StoreLinks:
 
     def is_far(self, store: str) -> bool:
         """Whether it is in another site, or at the end of a long link."""
-        is_elsewhere = self.stores[store].site != self._context.node.site
+        is_elsewhere = self._node is not None and self.stores[store].site != self._node.site
         return is_elsewhere or (store in self.up and self.up[store].is_long)
 
     def has_lost_far_stores(self) -> bool:
@@ -88,10 +93,10 @@ class StoreLinks:
         far = [store for store in self.stores if self.is_far(store)]
         return bool(far) and self.up.keys().isdisjoint(far) and not self.are_independent(self.up)
 
-    def widen(self, store: str, count: int) -> None:
-        """Gives a long link that many stripes."""
+    def widen(self, store: str) -> None:
+        """Before samples are fetched over a long link."""
         if (link := self.up.get(store)) and link.stripes:
-            link.stripes.widen(count)
+            link.stripes.widen(FETCH_STRIPES)
 
     def tell(self, store: str, payload: bytes) -> bool:
         return store in self.up and self.up[store].send(payload)
@@ -113,7 +118,8 @@ class StoreLinks:
                 if (link := self.up.get(store)) is None:
                     return None
                 request.id = number = next(self.ids)
-                asked = _Asked(link, asyncio.get_running_loop().create_future(), at_s)
+                answer = asyncio.get_running_loop().create_future()
+                asked = _Asked(link, answer, at_s, isinstance(request, messages.Fetch))
                 self._waiting[number] = asked
                 if not await link.send_when_ready(messages.encode(request)):
                     return None
@@ -178,8 +184,9 @@ class StoreLinks:
                 self.rule.alone.discard(link.peer)
             self._unasked(link.peer, None)  # as on a new link, so that what waits is sent again
             return
+        may_overtake = link.stripes and not isinstance(reply, messages.Fetched)
         for number, asked in self._waiting.items():
-            if number < reply.id and asked.link is link:
+            if number < reply.id and asked.link is link and not (asked.is_fetch and may_overtake):
                 asked.overtaken_s = min(asked.overtaken_s, link.heard_at_s)
         if waiting := self._waiting.pop(reply.id, None):
             waiting.answer.set_result(reply)
@@ -199,6 +206,9 @@ class AreaLinks(StoreLinks):
     and repair makes the copies that it misses meanwhile."""
 
     urgent = True
+
+    def widen(self, store: str) -> None:
+        """The sender fits an area's stripes to its rate, and the stores pace no answer to it."""
 
     async def _pause(self, least_s: float) -> None:
         spread_s = 2 * len(self._context.config.area_ids()) / HANDSHAKES_PER_S

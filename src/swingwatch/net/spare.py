@@ -12,12 +12,21 @@ from enum import Enum
 MINUTES = 10  # over which the shortest delay is taken to be that of an empty queue
 PROBES = 2  # the quickest of the newest counts, as a busy process holds up one now and then
 KERNEL_LAG = 4  # the kernel's mean shows at least this part of a queue that has just formed
+LOSSY_PROBES = 4  # likewise on a lossy link, where each lost one holds up the next few
 # A link that opens behind a full queue never sees it empty, and a short queue shows no delay. So a
-# link is also full if it loses this share of its packets, and more than these few in a window.
-FULL_LOSS, CHANCE_LOSSES = 0.05, 3
+# link is also full if it loses this share of its packets, beyond what the line itself loses.
+FULL_LOSS, CHANCE_LOSSES = 0.05, 3  # and more than these few in a window
+CHANCE_DEVIATIONS = 1.0  # by which the line's own losses may exceed their mean
+LOSSY_S = 30.0  # for which it then counts as lossy
+# On a lossy link, all that can wait pauses in the same seconds by the clock. Each sender then sees
+# the queue empty, and counts what the line loses once the last resent packets have left.
+LULL_EVERY_S, LULL_S, EMPTYING_S = 15, 2.0, 0.5
+LULL_COUNTS = 48  # that are kept, from about eight lulls
+MOST_LINE_LOSS = 0.12  # with more, the link may be overfull from others' traffic alone
 COUNT_S, COUNTS = 0.25, 10  # how often the packets are counted, and how many counts are kept
 
 LEAST_BYTES_PER_S, FIRST_BYTES_PER_S = 4000, 32_000
+DOWNLOAD_BYTES_PER_S = 150_000  # at least, as one connection would take at 100 ms and 1% loss
 BURST_S = 0.05  # of its rate, that a sender may save up
 OWED_S = 0.5  # of its least rate while something waits, so that a busy process still reaches that
 PAUSE_S = 0.095  # with a queue that is this much too long, it sends only at its least rate
@@ -34,6 +43,7 @@ class Yielding(Enum):
     NEW = 0.015  # only to beat their least rate. Samples that come evenly leave the most room
     REPAIR = 0.022
     BACKLOG = 0.036
+    DOWNLOAD = 0.045  # somebody is waiting for it
 
 
 class QueueGauge:
@@ -41,14 +51,33 @@ class QueueGauge:
 
     def __init__(self) -> None:
         self._least_s = deque[tuple[int, float]](maxlen=MINUTES)  # each minute's shortest delay
-        self._newest_s = deque[float](maxlen=PROBES)
-        self._probed_s, self._kernel_s = 0.0, math.inf  # the queue, by each of the two
+        self._newest_s = deque[float](maxlen=LOSSY_PROBES)
+        self._empty_s = 0.0  # a probe's delay with no queue
+        self._kernel_s = math.inf  # the queue by the kernel's mean
         self._packets = deque[tuple[int, int]](maxlen=COUNTS + 1)  # resent and sent
-        self._is_lossy = False
+        self._in_lulls = deque[tuple[int, int]](maxlen=LULL_COUNTS)  # likewise, in each count
+        self._clock_s, self._lossy_at_s, self._overflows = 0.0, -math.inf, False
+
+    @property
+    def is_lossy(self) -> bool:
+        return 0 <= self._clock_s - self._lossy_at_s < LOSSY_S
+
+    @property
+    def is_in_lull(self) -> bool:
+        return self.is_lossy and self._clock_s % LULL_EVERY_S < LULL_S
 
     @property
     def queue_s(self) -> float:
-        return math.inf if self._is_lossy else min(self._probed_s, KERNEL_LAG * self._kernel_s)
+        return self._queue_by(PROBES)
+
+    @property
+    def lasting_queue_s(self) -> float:
+        """For what has no least rate to fall back on, and so must not heed a line's own delays."""
+        return self._queue_by(LOSSY_PROBES) if self.is_lossy else self.queue_s
+
+    def _queue_by(self, probes: int) -> float:
+        probed_s = min(list(self._newest_s)[-probes:], default=0.0) - self._empty_s
+        return math.inf if self._overflows else min(probed_s, KERNEL_LAG * self._kernel_s)
 
     def note_delay(self, now_s: float, delay_s: float) -> None:
         """Of a probe, plus any constant difference between the two clocks."""
@@ -57,17 +86,29 @@ class QueueGauge:
             least_s = min(least_s, self._least_s.pop()[1])
         self._least_s.append((minute, least_s))
         self._newest_s.append(delay_s)
-        self._probed_s = min(self._newest_s) - min(each for _, each in self._least_s)
+        self._empty_s = min(each for _, each in self._least_s)
 
     def note_kernel(self, queue_s: float) -> None:
         """It is slow to follow the queue, but no busy process misleads it."""
         self._kernel_s = queue_s
 
-    def note_packets(self, resent: int, sent: int) -> None:
+    def note_packets(self, clock_s: float, resent: int, sent: int) -> None:
         """The totals so far, every `COUNT_S` while something is sent."""
+        lull_s = clock_s - clock_s % LULL_EVERY_S
+        if self.is_lossy and lull_s + EMPTYING_S <= self._clock_s < clock_s < lull_s + LULL_S:
+            self._in_lulls.append((resent - self._packets[-1][0], sent - self._packets[-1][1]))
+        self._clock_s = clock_s
         self._packets.append((resent, sent))
         resent, sent = resent - self._packets[0][0], sent - self._packets[0][1]
-        self._is_lossy = resent > max(CHANCE_LOSSES, FULL_LOSS * sent)
+        if resent > max(CHANCE_LOSSES, FULL_LOSS * sent):
+            self._lossy_at_s = clock_s
+        on_line = self._line_loss() * sent
+        chance = CHANCE_DEVIATIONS * math.sqrt(on_line)
+        self._overflows = resent - on_line > max(CHANCE_LOSSES, FULL_LOSS * sent + chance)
+
+    def _line_loss(self) -> float:
+        resent, sent = (sum(each[place] for each in self._in_lulls) for place in (0, 1))
+        return min(MOST_LINE_LOSS, resent / max(1, sent))
 
 
 class Pace:
@@ -87,6 +128,9 @@ class Pace:
     def rest(self) -> None:
         """It has nothing more to send."""
         self._is_resting = True
+
+    def allows_spare(self, now_s: float, gauge: QueueGauge, yielding: Yielding) -> bool:
+        return not gauge.is_in_lull and self.allows(now_s, gauge.lasting_queue_s, yielding)
 
     def allows(self, now_s: float, queue_s: float, yielding: Yielding) -> bool:
         """The queue's length slows it at once, and also changes its rate for later."""

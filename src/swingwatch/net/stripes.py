@@ -15,7 +15,14 @@ from contextlib import suppress
 from typing import Any, cast
 
 from swingwatch.net import tcp
-from swingwatch.net.spare import COUNT_S, LEAST_BYTES_PER_S, Pace, QueueGauge, Yielding
+from swingwatch.net.spare import (
+    COUNT_S,
+    DOWNLOAD_BYTES_PER_S,
+    LEAST_BYTES_PER_S,
+    Pace,
+    QueueGauge,
+    Yielding,
+)
 
 MOST_STRIPES = 64
 PIECE_BYTES = 8 << 10
@@ -43,7 +50,7 @@ class Stripes(asyncio.Transport):
         self.on_close: Callable[[], object] = lambda: None
         self._stripes: list[_Stripe] = []
         self._joining: set[asyncio.Task[None]] = set()
-        self._is_closed = False
+        self._is_closed = self._has_dialled = False
         self._unsent = bytearray()  # not on any stripe yet
         self._dealt = 0  # the place in the stream of its first byte
         self._dealing: asyncio.TimerHandle | None = None
@@ -62,6 +69,7 @@ class Stripes(asyncio.Transport):
     def begin(cls, protocol: asyncio.Protocol, first: asyncio.Transport) -> None:
         """On a connection that this side has dialled."""
         stripes = cls(protocol, secrets.token_bytes(NAME_BYTES))
+        stripes._has_dialled = True
         first.write(FIRST + stripes.name)
         stripes.add(first)
 
@@ -108,6 +116,8 @@ class Stripes(asyncio.Transport):
     def fill_with(self, waiting: Callable[[], bytes], yielding: Yielding) -> None:
         """Sends what that gives, at the rate that the link has to spare, until it gives nothing."""
         self._waiting, self._yielding = waiting, yielding
+        if yielding is Yielding.DOWNLOAD:
+            self.spare.least_bytes_per_s = DOWNLOAD_BYTES_PER_S
         self._deal()
 
     def _deal(self) -> None:
@@ -160,7 +170,7 @@ class Stripes(asyncio.Transport):
         takes as many bytes off its front. What keeps a pace is thus not held up."""
         self._probe(now_s := asyncio.get_running_loop().time())
         for stripe in self._for_samples():
-            while self.spare.allows(now_s, self.gauge.queue_s, yielding) and stripe.has_room():
+            while self.spare.allows_spare(now_s, self.gauge, yielding) and stripe.has_room():
                 if not (piece := self._waiting()):
                     self._yielding = None
                     self.spare.rest()
@@ -175,12 +185,20 @@ class Stripes(asyncio.Transport):
     def _probe(self, now_s: float) -> None:
         if now_s >= self._probed_at_s + PROBE_S and (first := self._stripes[0]).has_room():
             self._probed_at_s = now_s
-            first.transport.write(_HEADER.pack(round(1e6 * now_s), _PROBE))
+            # The loop's own time stands still during a turn, which in a busy process is long.
+            first.transport.write(_HEADER.pack(round(1e6 * time.monotonic()), _PROBE))
             self.gauge.note_kernel(tcp.queue_s(first.transport))
         if now_s >= self._counted_at_s + COUNT_S:
             self._counted_at_s = now_s
             counts = [tcp.packet_counts(each.transport) for each in self._stripes]
-            self.gauge.note_packets(*map(sum, zip(*counts, strict=True)))
+            self.gauge.note_packets(time.time(), *map(sum, zip(*counts, strict=True)))
+            if self._has_dialled and self.gauge.is_lossy and self._lacks_stripes():
+                self.widen(len(self._stripes) + 1)
+
+    def _lacks_stripes(self) -> bool:
+        """The more a line loses, the less each connection carries, however much room there is."""
+        is_free = self._yielding is not None and self.gauge.lasting_queue_s < self._yielding.value
+        return is_free and not any(each.has_room() for each in self._for_samples())
 
     def _give(self, stripe: "_Stripe", most_bytes: int) -> int:
         """The next of the unsent bytes. Gives their number."""
@@ -278,7 +296,8 @@ class _Stripe(asyncio.Protocol):
             if self._size == _ECHO:
                 self._stripes.gauge.note_delay(asyncio.get_running_loop().time(), place / 1e6)
             elif self._size == _PROBE and place >= 0 and self.has_room():
-                delay_us = round(1e6 * asyncio.get_running_loop().time()) - place
+                came_s = time.monotonic() - tcp.heard_ago_s(self.transport)
+                delay_us = round(1e6 * came_s) - place
                 with suppress(RuntimeError):
                     self.transport.write(_HEADER.pack(delay_us, _ECHO))
 

@@ -6,10 +6,13 @@ import socket
 import struct
 import sys
 import termios
+import time
 
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _ROUND_TRIPS = struct.Struct("68xI76xI")  # tcpi_rtt and tcpi_min_rtt of its tcp.h, in microseconds
 _PACKETS = struct.Struct("100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out
+_HEARD = struct.Struct("52xI")  # tcpi_last_data_recv, in milliseconds
+_TICK_S = time.clock_getres(6)  # of CLOCK_MONOTONIC_COARSE
 _STATE = struct.Struct("B")  # tcpi_state
 _CLOSED_STATES = 7, 8  # TCP_CLOSE and TCP_CLOSE_WAIT
 _CLOSING = OSError, AttributeError, ValueError
@@ -52,6 +55,13 @@ def packet_counts(transport: asyncio.Transport) -> tuple[int, int]:
     """How many it has sent again, and in all."""
     resent, sent = _tcp_info(transport, _PACKETS) or (0, 0)
     return resent, sent
+
+
+def heard_ago_s(transport: asyncio.Transport) -> float:
+    """Since its newest bytes reached this machine, however long the process took to read them.
+    It may be too short by two of the kernel's ticks, and is never too long."""
+    (ago_ms,) = _tcp_info(transport, _HEARD) or (0,)
+    return max(0.0, ago_ms / 1000 - _TICK_S)
 
 
 def is_abandoned(transport: asyncio.Transport) -> bool:

@@ -35,6 +35,7 @@ class Peer:
     complete_in: str = ""  # and the one that has had all of them
     vouched_in: str = ""  # and the one that has had them while the peer was current
     is_unsaved: bool = False  # its last promises could not be written, so `latest` is out of date
+    names_a_fetch: int = 0  # that repair can ask of it at once, if it is far
     copied: Polled | None = None  # the last poll of which all was copied that belongs here
 
 
@@ -152,10 +153,8 @@ class StorePeers:
                 continue
             if not reply.cannot_write:
                 peer.writing_s = time.monotonic()
-            peer.heard_s, peer.settled = (
-                time.monotonic(),
-                reply if peer.is_unsaved else last or reply,
-            )
+            is_recent = peer.settled and not peer.is_unsaved  # or `last` is from before a cut
+            peer.heard_s, peer.settled = time.monotonic(), (is_recent and last) or reply
             self._disk.clock.hear(peer.node.machine, reply.clock_s)
             try:
                 self._disk.note_restore(reply.restored_ms)

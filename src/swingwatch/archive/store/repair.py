@@ -35,8 +35,9 @@ OPEN_SLOTS = 2
 FEWEST_A_FETCH = 128
 FETCHES_AT_ONCE = 4  # the peer reads some while we write others
 FAR_TURN_S = 60.0  # each turn begins with a listing, which takes room on the link too
-FAR_NAMES = 16  # that one fetch from a far store takes on. A neighbour may be fetching the next
-FAR_STRIPES = 32
+# One fetch from a far store takes on as many names as come in about a second, within these bounds.
+FAR_NAMES, MOST_FAR_NAMES, FAR_FETCH_S = 16, 1024, 1.0
+SHARED_FETCHES = 32  # at least, for what is left, if a neighbour may be fetching the next names
 FAR_SILENCE_S = 30.0  # on a full link, a piece of the answer comes only every few seconds
 ARRIVAL_S = 8.0  # by when an area's new batch has crossed a lossy link, and reached the neighbours
 
@@ -266,16 +267,24 @@ class Repairer:
             """Each reply is indexed at once, so that the neighbours can copy it."""
 
             async def one_reply() -> AsyncIterator[list[Batch]]:
+                asked_s = time.monotonic()
                 batches, answered = await fetch_some(self._bulk, store, part, FAR_SILENCE_S)
+                fitting = answered * min(4, FAR_FETCH_S / (time.monotonic() - asked_s))
+                peer.names_a_fetch = round(fitting)
                 left.extendleft(reversed(part[answered:]))
                 yield batches
 
             while left and time.monotonic() < until_s:
-                if part := lacking([left.popleft() for _ in range(min(FAR_NAMES, len(left)))]):
-                    self._bulk.widen(store, FAR_STRIPES)
+                if time.monotonic() > until_s - FAR_TURN_S + 2 * ARRIVAL_S:  # these are not new
+                    self.caught_up_with.discard(store)
+                most = len(left) // SHARED_FETCHES if has_neighbours else MOST_FAR_NAMES
+                count = min(max(FAR_NAMES, min(peer.names_a_fetch, most)), len(left))
+                if part := lacking([left.popleft() for _ in range(count)]):
+                    self._bulk.widen(store)
                     await self._disk.samples.add_stream(slot, taken(one_reply()))
 
         store, wanted, left = peer.node.name, lacking(names), deque[BatchName]()
+        has_neighbours = not all(map(self._is_far, self._peers.all))
         if wanted and self._is_far(peer):
             await self._let_others_bring(peer, slot, lambda: bool(lacking(wanted)), until_s)
             left.extend(self._own_first(lacking(wanted)))

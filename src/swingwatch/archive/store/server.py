@@ -49,6 +49,7 @@ CLOCK_ERROR_S = 60.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
 HOLDERS = (messages.PutHold, messages.ListHolds)
+YIELDING_BY_ROLE = {"store": Yielding.REPAIR, "gateway": Yielding.DOWNLOAD}  # on a long link
 REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
     "area": (messages.Put, messages.Promise, messages.Find, messages.Fetch),
     "store": (
@@ -174,8 +175,8 @@ class Store:
             reply = Refused("disk_error")
         if reply and request.id:
             reply.id = request.id
-            if link.role == "store" and isinstance(reply, messages.Fetched):
-                link.send_spare(messages.encode(reply), Yielding.REPAIR)
+            if link.role in YIELDING_BY_ROLE and isinstance(reply, messages.Fetched):
+                link.send_spare(messages.encode(reply), YIELDING_BY_ROLE[link.role])
             else:
                 link.send(messages.encode(reply))
         return None

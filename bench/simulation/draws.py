@@ -2,7 +2,7 @@
 
 An episode dwells on a few targets, with faults that overlap and may be long. Short faults
 meanwhile rain on other parts of the cluster. Each seed turns on only some parts and kinds, so that
-rare ones meet often.
+rare ones meet often. The last episode is one cut and its heal, with no other fault.
 """
 
 import math
@@ -28,6 +28,7 @@ from swingwatch.cluster.local import SERVICE_COUNTS
 EPISODES = 3
 EPISODE_LENGTHS_S = [40, 110, 110]
 SHORT_CALM_S = 24.0
+DRAIN_S, DRAIN_LOSSES = 20.0, [0.02, 0.05, 0.1]
 RAIN_LENGTHS_S = [0.5, 1.5, 4]
 AMOUNTS: dict[Kind, list[float]] = {
     "old-disk": [5, 20],
@@ -70,7 +71,18 @@ def draw(seed: int, episodes: int = EPISODES, longest_s: float = math.inf) -> Pl
     for _ in range(episodes):
         length_s = min(chance.choice(EPISODE_LENGTHS_S), longest_s)
         plan.episodes.append(_episode(chance, parts, length_s))
+    if episodes >= EPISODES:
+        plan.episodes.append(cut_and_heal(chance, plan))
     return plan
+
+
+def cut_and_heal(chance: Random, plan: Plan) -> list[Fault]:
+    """A coordinator's machine or centre is cut off. Its backlog then fills the link for a while."""
+    machines = [f"machine-{number}" for number in range(SERVICE_COUNTS["coordinator"])]
+    target = chance.choice(machines if plan.sites == "one" else ["main", "backup"])
+    cut = Fault("cut", target, round(chance.uniform(5, 40), 1), round(chance.uniform(0, STEP_S), 3))
+    loss = chance.choice(DRAIN_LOSSES)
+    return [cut, Fault("lossy-link", target, DRAIN_S, round(cut.after_s + cut.for_s, 3), loss)]
 
 
 def _scenario(chance: Random) -> dict[str, Any]:

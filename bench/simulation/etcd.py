@@ -18,6 +18,7 @@ from aiohttp import web
 from bench.simulation.kernel import Process, kernel
 from bench.simulation.network import network
 from swingwatch.config import NodeContext
+from swingwatch.ledger.keys import LEADER
 from swingwatch.net.tls import tls_context
 
 TICK_S, ELECTION_S, PATIENCE_S = 0.1, (0.8, 1.6), 7.0
@@ -43,7 +44,7 @@ class Keys:
         self._versions: dict[bytes, list[tuple[int, Json]]] = {}  # a deletion has an empty pair
 
     def range(self, body: Json, revision: int) -> Json:
-        pairs = (self._pair(key, revision) for key in self._within(body))
+        pairs = (self.pair(key, revision) for key in self._within(body))
         found = [pair for pair in pairs if pair]
         wanted = [p for p in found if p["create_revision"] >= body.get("min_create_revision", 0)]
         wanted = [] if body.get("count_only") else wanted[: body.get("limit") or None]
@@ -60,13 +61,13 @@ class Keys:
             )
             if verb == "request_put":
                 key = b64decode(request["key"])
-                old = self._pair(key, at) or {"version": 0, "create_revision": at}
+                old = self.pair(key, at) or {"version": 0, "create_revision": at}
                 self.puts.append(
                     old | request | {"version": old["version"] + 1, "mod_revision": at}
                 )
                 self._write(key, self.puts[-1], at)
             elif verb == "request_delete_range":
-                for key in [key for key in self._within(request) if self._pair(key, at)]:
+                for key in [key for key in self._within(request) if self.pair(key, at)]:
                     self._write(key, {}, at)
         return {"succeeded": is_met, "responses": answers}
 
@@ -81,12 +82,12 @@ class Keys:
         end = b64decode(body.get("range_end", "")) or key + b"\0"
         return self._sorted[bisect_left(self._sorted, key) : bisect_left(self._sorted, end)]
 
-    def _pair(self, key: bytes, revision: int) -> Json:
+    def pair(self, key: bytes, revision: int) -> Json:
         versions = reversed(self._versions.get(key, []))
         return next((pair for at, pair in versions if at <= revision), {})
 
     def _holds(self, test: Json) -> bool:
-        own = self._pair(b64decode(test["key"]), self.revision).get(
+        own = self.pair(b64decode(test["key"]), self.revision).get(
             name := FIELDS[test["target"]], 0
         )
         return bool(RESULTS[test.get("result", "EQUAL")](own, test[name]))
@@ -108,6 +109,11 @@ class Etcd:
         self._members: dict[str, Member] = {}
         self._size, self._term, self._elect_at_s = size, 1, 0.0
         kernel.every(TICK_S, self._tick)
+
+    @property
+    def epoch(self) -> int:
+        """How often a coordinator has taken the lead."""
+        return int(self.keys.pair(LEADER, self.keys.revision).get("version", 0))
 
     async def run_member(self, context: NodeContext) -> None:
         before = self._members.get(context.name)

@@ -23,7 +23,7 @@ LOG_FILE, HISTORY_FILE = "nodes.log", "history.jsonl"
 
 
 class Breach(NamedTuple):
-    promise: str  # or `crash`, `recovery`, or `error` if the run itself or its story failed
+    promise: str  # or `crash`, `recovery`, `lead`, or `error` if the run itself or its story failed
     what: str
 
     @property

@@ -4,13 +4,14 @@ import asyncio
 import hashlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from itertools import chain
 
 import msgspec
 
 from bench.simulation.cluster import Cluster
 from bench.simulation.console import Operator
+from bench.simulation.draws import DRAIN_LOSSES
 from bench.simulation.faults import Injector
 from bench.simulation.kernel import kernel
 from bench.simulation.plan import LOSES_A_DISK, Fault, Plan
@@ -50,6 +51,7 @@ class Trial:
         self._harmed: set[str] = set()  # the machines whose stores this episode has harmed
         self._unfed: dict[int, list[spans.Span]] = {area: [] for area in cluster.config.area_ids()}
         self._episode_from_s = 0.0
+        self._flaps: list[str] = []
         self._starved: dict[tuple[str, int], list[Span]] = defaultdict(list)  # of frames, by node
         self._paused: dict[str, list[Span]] = defaultdict(list)  # by the gateway's address
         self._silenced: dict[str, list[Span]] = {
@@ -83,8 +85,11 @@ class Trial:
         await asyncio.sleep(STEP_S - time.time() % STEP_S)
         note = seen.Fault(" + ".join(fault.kind for fault in faults), "", time.time(), 0)
         self._episode_from_s = note.from_s
+        epoch = self.cluster.etcd.epoch
         await asyncio.gather(*map(self._inflict, faults))
         note.unrecovered = await self._recover()
+        if _is_one_cut(faults) and (changes := self.cluster.etcd.epoch - epoch) > 1:
+            self._flaps.append(f"the lead changed {changes} times for a cut of {faults[0].target}")
         note.target, note.to_s = " ".join(sorted(self._harmed)), time.time()
         note.several_machines = not self.recorder.one_failure_at_most
         self.cluster.history += [note] * bool(faults)
@@ -183,6 +188,7 @@ class Trial:
         judgement = judge(self.cluster.root, history, workers=1)
         breaches = [Breach(*each) for each in judgement.violations]
         breaches += [Breach("crash", each) for each in self.cluster.crashes]
+        breaches += [Breach("lead", each) for each in self._flaps]
         breaches += [
             Breach("recovery", f"{PATIENCE_S:g} s after {each.kind}: {each.unrecovered}")
             for each in of_kind(history, seen.Fault)
@@ -206,6 +212,16 @@ class Trial:
                 "history": _digest(repeatable),
             },
         )
+
+
+def _is_one_cut(faults: Sequence[Fault]) -> bool:
+    """As `draws.cut_and_heal` makes it."""
+    kinds, targets = [each.kind for each in faults], {(each.target, each.others) for each in faults}
+    return (
+        kinds == ["cut", "lossy-link"]
+        and len(targets) == 1
+        and faults[1].amount <= DRAIN_LOSSES[-1]
+    )
 
 
 def _digest(content: object) -> str:

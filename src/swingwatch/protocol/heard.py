@@ -42,7 +42,7 @@ class Heard:
         self.unanswered: dict[int, set[Sender]] = {}  # by end, like the next
         self._reports: dict[int, dict[Sender, bytes]] = {}
         self._unthinned: set[int] = set()
-        self._whole: dict[int, set[int]] = {}  # by end, the halves whose sensors had no break
+        self._short: dict[int, set[int]] = {}  # by end, the halves whose samples had a break
         self._old_before_s = 0.0  # such windows can get no refit, so only their swings matter
         self._work = 0.0
 
@@ -64,9 +64,9 @@ class Heard:
             if not is_old:
                 self._unthinned.add(end)
 
-    def note_whole(self, half: int, end: int) -> None:
-        """That half of a pair had the whole window of all its sensors."""
-        self._whole.setdefault(end, set()).add(half)
+    def note_short(self, half: int, end: int) -> None:
+        """That half of a pair lacked a part of the window, from some of its sensors."""
+        self._short.setdefault(end, set()).add(half)
 
     def wanted_since_s(self, now_s: float) -> float:
         return now_s - HEARD_FOR_S
@@ -74,9 +74,7 @@ class Heard:
     def forget_old(self, recorded_end: int, now_s: float, *, leads: bool) -> None:
         """An outage makes no window old. Those that its end does are thinned a few at a time."""
         self._old_before_s = min(recorded_end, now_s) - REVISABLE_S
-        self._whole = {
-            end: own for end, own in self._whole.items() if abs(now_s - end) < REVISABLE_S
-        }
+        self._short = {e: own for e, own in self._short.items() if abs(now_s - e) < HEARD_FOR_S}
         aged = (end for end in sorted(self._unthinned) if end < self._old_before_s)
         for end in islice(aged, THINNED_AT_ONCE):
             self._unthinned.remove(end)
@@ -90,7 +88,7 @@ class Heard:
 
     def take_unanswered(self, end: int) -> set[Sender]:
         senders = self.unanswered.pop(end, set())
-        self._work += len(senders) / REPORTS_A_NOTICE
+        self._work += 1 + len(senders) / REPORTS_A_NOTICE
         return senders
 
     def with_swings(self, end: int, senders: Iterable[Sender]) -> list[Sender]:
@@ -107,23 +105,27 @@ class Heard:
         said = map(Voteless, areas, estimates.unwatched.tolist(), is_unfitted.tolist(), by_standby)
         return list(compress(said, estimates.valid & ~estimates.modes[..., HZ].any(1)))
 
-    def echoes(self, record: Record) -> dict[Sender, Sender]:
-        """The reports of pairs that add nothing to the one that speaks for their area, with that.
+    def echoes(self, record: Record, senders: Iterable[Sender]) -> dict[Sender, Sender]:
+        """Those reports that add nothing to the one that speaks for their pair, with that one.
 
         Two halves see the same swings, but never at quite the same figures. Each has also learnt
         its own ambient level, so they often differ on which healthy swings stand out. Those add
         nothing if the half that speaks had every sample, unless the record has no swing at all.
         """
         reports = self._reports.get(record.window.end, {})
-        if not (paired := {~half for half, _ in reports if is_standby(half)}):
+        of_pairs = [s for s in senders if s in reports and _is_of_a_pair(s, reports)]
+        firsts = ((each, True) for half, _ in of_pairs for each in (half, ~half))
+        voices = _voices(record, filter(reports.__contains__, firsts))
+        speakers = ((s, (voices.get(area_of(s[0]), s[0]), True)) for s in of_pairs)
+        if not (others := {s: voice for s, voice in speakers if s != voice and voice in reports}):
             return {}
-        voices = {a: (half, True) for a, half in _voices(record, reports).items() if a in paired}
-        others = {s: voice for s in reports if (voice := voices.get(area_of(s[0]), s)) != s}
+        self._work += len(others) / REPORTS_A_NOTICE
         rows = dict(enumerate(reports[sender] for both in others.items() for sender in both))
         estimates = LocalEstimates.read(list(rows), rows)
         swings, spoken = estimates.swings[::2].copy(), estimates.swings[1::2]
-        whole = self._whole.get(record.window.end, set()) if record.notices else set()
-        had_all = np.array([s[0] != v[0] and v[0] in whole for s, v in others.items()], bool)
+        short = self._short.get(record.window.end, set())
+        had_all = np.array([s[0] != v[0] and v[0] not in short for s, v in others.items()])
+        had_all &= bool(record.notices)
         had_all &= estimates.valid[1::2] & (estimates.unwatched[1::2] <= estimates.unwatched[::2])
         swings["hz"][had_all[:, None] & (swings["kind"] == OSCILLATING)] = 0
         return dict(compress(others.items(), are_told(swings, spoken, NOTABLY_LARGER)))
@@ -142,7 +144,7 @@ class Heard:
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None
     ) -> list[Notice]:
         """What the record lacks."""
-        voices, echoes = _voices(record, reports := self._of(record)), self.echoes(record)
+        voices, echoes = _voices(record, reports := self._of(record)), self.echoes(record, reports)
         first = {area: reports.pop((half, True)) for area, half in voices.items()}
         late = [
             (area_of(sender[0]), own) for sender, own in reports.items() if sender not in echoes
@@ -161,6 +163,11 @@ class Heard:
         areas = {*record.contributing, *record.silent, *(each.area for each in record.excluded)}
         reports = self._reports.get(record.window.end, {})
         return {sender: own for sender, own in reports.items() if area_of(sender[0]) in areas}
+
+
+def _is_of_a_pair(sender: Sender, reports: Mapping[Sender, bytes]) -> bool:
+    standby = ~area_of(sender[0])
+    return (standby, True) in reports or (standby, False) in reports
 
 
 def _voices(record: Record, senders: Iterable[Sender]) -> dict[int, int]:

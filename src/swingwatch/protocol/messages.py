@@ -192,7 +192,7 @@ class Beat(Message):
     wall_s: float
     leading_epoch: int  # 0 from a follower
     last_window_end: int | None
-    reach: int  # areas that it hears; 0 if it cannot reach the ledger
+    reach: int  # the fewest areas that it has lately heard; 0 if it cannot reach the ledger
     waits_for_ledger: bool = False  # a leader that has decided, and needs nothing else
     time_s: float | None = None  # cluster time, once it is confirmed
     unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`

@@ -6,7 +6,7 @@ from math import inf
 from swingwatch.arrays import STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Beat, Checkpoint
-from swingwatch.protocol.timing import BACK_OFF_S, BEAT_S, SILENCE_S
+from swingwatch.protocol.timing import BACK_OFF_S, BEAT_S, HEALING_S, SILENCE_S
 
 MAX_CHECKPOINTS = 200
 GAPS_KEPT = 600  # a minute's beats
@@ -45,10 +45,15 @@ class Peers:
         self.leader = ""
         self._reach_by_peer: dict[str, tuple[int, float]] = {}
         self.epoch_since_s = self.leader_heard_at_s = self.progress_at_s = -inf
-        self.leader_appends_unheard = self.leader_waits_for_ledger = False
+        self.leader_waits_for_ledger = False
+        self._heard_at_s: dict[str, float] = {}
+        self._back_at_s: dict[str, float] = {}  # when each last proved to have lived on unheard
         self._takeovers_s = deque([-inf, -inf], maxlen=2)
 
     def heard(self, peer: str, message: Beat | Checkpoint, now_s: float) -> None:
+        if now_s - self._heard_at_s.get(peer, now_s) > STEP_S:
+            self._back_at_s[peer] = now_s
+        self._heard_at_s[peer] = now_s
         if isinstance(message, Beat):
             self._reach_by_peer[peer] = (message.reach, now_s)
             self._recorded(message.last_window_end, now_s)
@@ -59,7 +64,7 @@ class Peers:
             self._gaps_s.append(gap_s)
             self.silence_s = max(self._least_gap_s, *self._gaps_s) + SPARE_S
         self._led_by(peer, epoch, now_s)
-        self.leader_heard_at_s, self.leader_appends_unheard = now_s, False
+        self.leader_heard_at_s = now_s
         if isinstance(message, Checkpoint):
             self.checkpoints.add(message)
             self.progress_at_s = now_s
@@ -80,8 +85,20 @@ class Peers:
     def read(self, head: Head, now_s: float) -> None:
         self._led_by(head.leader, head.epoch, now_s)
         known = self.last_window_end is not None
-        if self._recorded(head.last_window_end, now_s) and known:
-            self.leader_appends_unheard |= now_s - self.leader_heard_at_s > STEP_S
+        has_appended = self._recorded(head.last_window_end, now_s) and known
+        if has_appended and now_s - self.leader_heard_at_s > STEP_S:
+            self._back_at_s[self.leader] = now_s
+
+    def was_cut_from_leader(self, now_s: float) -> bool:
+        """Then its silence shows nothing, as their link may still be down or losing packets."""
+        return now_s - self._back_at_s.get(self.leader, -inf) < HEALING_S
+
+    def is_healing(self, now_s: float) -> bool:
+        """After any cut, the leader has new links and late reports to take in."""
+        return now_s - max(self._back_at_s.values(), default=-inf) < HEALING_S
+
+    def back_at_s(self) -> float:
+        return self._back_at_s.get(self.leader, -inf)
 
     def reaches(self, now_s: float) -> dict[str, int]:
         """How many areas each living peer hears."""
@@ -97,7 +114,7 @@ class Peers:
         if epoch > self.epoch:
             self._takeovers_s.append(now_s)
             self.epoch, self.leader, self.epoch_since_s = epoch, leader, now_s
-            self.leader_appends_unheard = self.leader_waits_for_ledger = False
+            self.leader_waits_for_ledger = False
 
     def _recorded(self, end: int | None, now_s: float) -> bool:
         if end is None or end <= (self.last_window_end or 0):

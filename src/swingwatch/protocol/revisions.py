@@ -127,9 +127,10 @@ class Revisions:
             self._answer(end, late.waiting, is_written=False)
             return late.waiting.clear()
         written = late.waiting & late.written | _solved_with(record, late.waiting)
-        if (unwritten := late.waiting - written) and (echoes := heard.echoes(record)):
+        if (unwritten := late.waiting - written) and (echoes := heard.echoes(record, unwritten)):
             solved = _solved_with(record, set(echoes.values()))
-            written |= {sender for sender in unwritten if echoes.get(sender) in solved}
+            late.written |= (echoed := {s for s, voice in echoes.items() if voice in solved})
+            written |= echoed
         self._answer(end, written, is_written=True)
         late.waiting -= written
         if not late.waiting:

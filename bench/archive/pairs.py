@@ -4,6 +4,7 @@ The halves are light. They use real links, batches and echoes, but only a few pa
 """
 
 import asyncio
+import gc
 import itertools
 import math
 import os
@@ -14,7 +15,8 @@ from contextlib import suppress
 from functools import cache
 from multiprocessing import get_context
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -38,13 +40,16 @@ from swingwatch.cluster.local import install_local, lay_out, private_loopback_su
 from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.config import NodeContext
 from swingwatch.config.halves import area_of, half_of, is_standby
+from swingwatch.net.links import Link, dial
 from swingwatch.system.linux import die_with
 
 SITES = "east", "north", "west"
 FRESH_AREAS = 3  # whose frames are replayed and checked
 SENDERS = 2  # processes
+DIALS_A_TURN = 100
 DOWN_S, CUT_S, PATIENCE_S = 15, 60, 180
-SURVEYED_PER_S = 10  # areas, of which 20 s are read
+# Three gateways each look at 2 s of every area in five minutes. Here they take a third of the time.
+LOOKS_PER_S, SURVEY_S = 10, 15
 
 
 class Board(NamedTuple):
@@ -155,8 +160,17 @@ def _be_halves(halves: list[NodeContext], traffic: Traffic, board: Board, stream
     async def be_all() -> None:
         await asyncio.gather(*(Half(each, traffic, board, streams).run() for each in halves))
 
+    async def dial_in_turn(*arguments: Any) -> Link:
+        """Real halves have a process each. All at once, they would stall this one for seconds."""
+        async with turns:
+            await asyncio.sleep(0)
+        return await dial(*arguments)
+
     die_with(os.getppid())
-    uvloop.run(be_all())
+    gc.set_threshold(200_000)
+    turns = asyncio.Semaphore(DIALS_A_TURN)
+    with patch("swingwatch.net.links.dial", dial_in_turn):
+        uvloop.run(be_all())
 
 
 def run_pairs(root: Path, traffic: Traffic, areas: int, seconds: float, streams: int) -> None:
@@ -226,15 +240,21 @@ class Trial:
     async def _survey(self) -> None:
         """As gateways do, though it does not unpack what it reads."""
         links = AreaLinks(self._rig.context("gateway-0"), 1 << 20)
+
+        async def look() -> None:
+            area, now_ms = random.randrange(len(self._board.links) // 2), int(1e3 * time.time())
+            span, enough = (now_ms - 30_000, now_ms - 28_000), links.are_independent
+            await links.ask_all(messages.Describe(area, span), messages.Described, enough)
+            found = await links.ask_all(messages.Find(area, span), messages.Found, enough)
+            for store in random.sample(list(found), min(1, len(found))):
+                await links.ask(store, messages.Fetch(found[store].names))
+
         try:
-            while True:
-                area, now_ms = random.randrange(len(self._board.links) // 2), int(1e3 * time.time())
-                span, enough = (now_ms - 30_000, now_ms - 10_000), links.are_independent
-                await links.ask_all(messages.Describe(area, span), messages.Described, enough)
-                found = await links.ask_all(messages.Find(area, span), messages.Found, enough)
-                for store in list(found)[:1]:
-                    await links.ask(store, messages.Fetch(found[store].names))
-                await asyncio.sleep(1 / SURVEYED_PER_S)
+            for turn in itertools.count():
+                await links.ask_all(messages.GetStatus(), messages.StoreStatus)
+                if turn * 2 / 3 % SURVEY_S < SURVEY_S / 3:
+                    await asyncio.gather(*(look() for _ in range(2 * LOOKS_PER_S)))
+                await asyncio.sleep(2 / 3)  # each of three gateways asks for the status every 2 s
         finally:
             await links.close()
 

@@ -165,6 +165,7 @@ async def test_a_store_says_what_a_day_needs_and_when_that_is_not_there(
     rig.skipped_s = 60
     store = rig.stores[rig.homes()[0]]
     needed = store.disk.samples.usage[0] / 60 * 25.25 * 3600
+    store.disk.measure()
     assert 0.6 * needed < store.status().needed_bytes <= needed
     needed = store.status().needed_bytes
     monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: room * needed)
@@ -188,4 +189,5 @@ async def test_fc1_a_refilled_store_needs_what_the_others_do(rig):
     await eventually(lambda: len(rig.held(erased)) == 20)
     rig.skipped_s = 40
     most = rig.stores[other].disk.samples.usage[0] / 339 * 25.25 * 3600
-    assert 0.8 * most < rig.stores[erased].disk.needs()[0] <= most
+    rig.stores[erased].disk.measure()
+    assert 0.8 * most < rig.stores[erased].disk.needs[0] <= most

@@ -6,9 +6,9 @@ acknowledges it by the header alone. Nodes unpack the batches of others only in 
 
 import hashlib
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Annotated, Final
+from typing import Annotated, Any, Final, TypeVar
 
 import msgspec
 import zstandard
@@ -30,10 +30,12 @@ MAX_CONTENT_BYTES: Final = 16 << 20
 MAX_EXTENT_MS: Final = 300_000
 MAX_CLAIMS: Final = 1024
 LONGEST_READ_S: Final = 30.0  # of the processor's time. 2,000 new PMUs with a signal map take 4 s
+GLANCE_BYTES: Final = (16 << 10, 128 << 10)  # packed and unpacked, which takes under 0.5 ms
 AMBIENT: Final = 0  # as a mark's version, for a vote in the ambient series
 SLOT_MS: Final = 600_000  # batches that start in one slot share a file, and expire together
 
 Millisecond = Annotated[int, Meta(ge=ALL_TIME[0], le=ALL_TIME[1])]
+Decoded = TypeVar("Decoded")
 Lane = Annotated[int, Meta(ge=0, lt=2 * STANDBY_LANES)]
 Claims = Annotated[list[tuple[Lane, Millisecond, Millisecond]], Meta(max_length=MAX_CLAIMS)]
 
@@ -51,6 +53,15 @@ def damage_if_unreadable() -> Iterator[None]:
         raise
     except Exception as error:
         raise DamagedBatch(str(error)) from error
+
+
+def decoded(decode: Callable[[Any], Decoded], content: bytes | memoryview) -> Decoded:
+    """As `damage_if_unreadable`, which would take longer than decoding a small message does."""
+    try:
+        return decode(content)
+    except Exception:
+        with damage_if_unreadable():
+            raise
 
 
 class BatchName(Struct, frozen=True, array_like=True, gc=False):
@@ -142,6 +153,7 @@ class _Body(Struct, array_like=True):
 _compressor = zstandard.ZstdCompressor(level=-1)
 _decompressor = zstandard.ZstdDecompressor()
 _decode_body = msgspec.msgpack.Decoder(_Body).decode
+_NO_RUNS = msgspec.msgpack.encode(Contents([], []))[:2]  # how such contents begin
 _decode_contents = msgspec.msgpack.Decoder(Contents).decode
 
 
@@ -182,13 +194,13 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
     digest, encoded = blob[1 : 1 + DIGEST_BYTES], memoryview(blob)[1 + DIGEST_BYTES :]
     if blob[:1] != FORMAT or digest_of(encoded) != digest:
         raise DamagedBatch("its checksum or format is wrong")
-    with damage_if_unreadable():
-        body = _decode_body(encoded)
-    name = body.name(digest)
-    if not 0 < name.end_ms - name.start_ms <= MAX_EXTENT_MS:
+    body = decoded(_decode_body, encoded)
+    name, first_ms, last_ms = body.name(digest), body.start_ms, body.end_ms
+    if not 0 < last_ms - first_ms <= MAX_EXTENT_MS:
         raise DamagedBatch("its time span is empty or too long")
-    if not all(name.start_ms <= start < end <= name.end_ms for _, start, end in body.claims):
-        raise DamagedBatch("it accounts for times outside its own span")
+    for _, start, end in body.claims:
+        if not first_ms <= start < end <= last_ms:
+            raise DamagedBatch("it accounts for times outside its own span")
     if expected not in (None, name):
         raise DamagedBatch("it is not the batch that was asked for")
     return Batch(name, body.claims, blob, body.spared_bytes)
@@ -208,6 +220,18 @@ def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
         if not math.isfinite(sum(e.arrival_s for e in contents.echoes)):
             raise ValueError("an echo's time is not a number")
     return contents
+
+
+def is_plainly_frameless(batch: Batch) -> bool:
+    """True for nearly every batch of echoes. The work is small, whatever the batch holds."""
+    if len(batch.blob) > GLANCE_BYTES[0]:
+        return False
+    compressed = _decode_body(memoryview(batch.blob)[1 + DIGEST_BYTES :]).compressed
+    try:
+        is_small = 0 <= zstandard.frame_content_size(compressed) <= GLANCE_BYTES[1]
+        return is_small and _decompressor.decompress(compressed).startswith(_NO_RUNS)
+    except zstandard.ZstdError:
+        return False
 
 
 def unpack(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:

@@ -21,7 +21,7 @@ def is_standby(half: int) -> bool:
 
 
 def area_of(half: int) -> int:
-    return max(half, ~half)
+    return ~half if half < 0 else half
 
 
 def standbys_in(record: Record) -> list[int]:

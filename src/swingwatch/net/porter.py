@@ -14,7 +14,9 @@ from swingwatch.net.stripes import FIRST, FURTHER, NAME_BYTES, Opening, Stripes
 QUEUED_S = 60.0  # for which a client waits for its turn to shake hands
 MOST_QUEUED = 8192
 GREETING_BYTES = 8 << 10  # more than a client sends before it is answered
-TURN_S = (0.01, 0.25)  # the least and the most for handshakes, between two looks at the open links
+# The least and the most for handshakes, between two looks at the open links. A new link's backlog
+# can take five times as long as its handshake, and a command needs five turns to get its answer.
+TURN_S = (0.01, 0.03)
 # All but the areas name this protocol in their first message of TLS, which is not encrypted.
 SERVICE = "swingwatch-service"
 

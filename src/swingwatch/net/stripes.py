@@ -186,7 +186,7 @@ class Stripes(asyncio.Transport):
         if now_s >= self._probed_at_s + PROBE_S and (first := self._stripes[0]).has_room():
             self._probed_at_s = now_s
             # The loop's own time stands still during a turn, which in a busy process is long.
-            first.transport.write(_HEADER.pack(round(1e6 * time.monotonic()), _PROBE))
+            first.write(_HEADER.pack(round(1e6 * time.monotonic()), _PROBE))
             self.gauge.note_kernel(tcp.queue_s(first.transport))
         if now_s >= self._counted_at_s + COUNT_S:
             self._counted_at_s = now_s
@@ -203,7 +203,7 @@ class Stripes(asyncio.Transport):
     def _give(self, stripe: "_Stripe", most_bytes: int) -> int:
         """The next of the unsent bytes. Gives their number."""
         if piece := self._unsent[:most_bytes]:
-            stripe.transport.write(_HEADER.pack(self._dealt, len(piece)) + piece)
+            stripe.write(_HEADER.pack(self._dealt, len(piece)) + piece)
             self._dealt += len(piece)
             del self._unsent[:most_bytes]
         return len(piece)
@@ -217,6 +217,20 @@ class Stripes(asyncio.Transport):
         if self._headers_left < 0:
             self.abort()
         return not self._is_closed
+
+    def pass_on(self, data: bytes) -> bytes:
+        """The usual case, in which whole pieces come in order and none waits. Gives the rest."""
+        for each in self._stripes:
+            if each.unread:
+                return data
+        at = 0
+        while len(data) >= (start := at + _HEADER.size) and not self._is_closed:
+            place, size = _HEADER.unpack_from(data, at)
+            if place != self._read or not 0 < size <= min(PIECE_BYTES, len(data) - start):
+                break
+            at, self._read = start + size, place + size
+            self._protocol.data_received(data[start:at])
+        return data[at:]
 
     def gather(self) -> None:
         """Passes on the pieces that are next. Each stripe's own come in order."""
@@ -276,9 +290,11 @@ class _Stripe(asyncio.Protocol):
         self._stripes, self.transport = stripes, transport
         self.unread = bytearray()
         self.place: int | None = None  # of the first piece in `unread`, once that is whole
-        self._size, self._is_reading = 0, True
+        self._size, self._is_reading, self._most_unsent = 0, True, 0
 
     def data_received(self, data: bytes) -> None:
+        if not self.unread and not (data := self._stripes.pass_on(data)):
+            return
         self.unread += data
         self._find_piece()
         self._stripes.gather()
@@ -299,10 +315,17 @@ class _Stripe(asyncio.Protocol):
                 came_s = time.monotonic() - tcp.heard_ago_s(self.transport)
                 delay_us = round(1e6 * came_s) - place
                 with suppress(RuntimeError):
-                    self.transport.write(_HEADER.pack(delay_us, _ECHO))
+                    self.write(_HEADER.pack(delay_us, _ECHO))
 
     def has_room(self) -> bool:
-        return tcp.unsent_bytes(self.transport) < PIECE_BYTES
+        """It asks the kernel only once enough has been written to fill that room."""
+        if self._most_unsent >= PIECE_BYTES:
+            self._most_unsent = tcp.unsent_bytes(self.transport)
+        return self._most_unsent < PIECE_BYTES
+
+    def write(self, data: bytes) -> None:
+        self._most_unsent += len(data)
+        self.transport.write(data)
 
     def take(self) -> bytes:
         piece = bytes(self.unread[_HEADER.size : _HEADER.size + self._size])

@@ -87,18 +87,19 @@ async def placed(rig, monkeypatch):
     await rig.settled()
     for area in (0, 1):
         await rig.store_three_copies(0, 10, area)
+    rig.stores[STAND_IN].disk.measure()
     return rig
 
 
 async def test_ns2_a_stores_need_includes_the_areas_that_it_may_take_over(placed):
     store = placed.stores[STAND_IN]
-    own_bytes = sum(store.disk.needs().values())
+    own_bytes = sum(store.disk.needs.values())
     await eventually(lambda: store.status().needed_bytes > 1.8 * own_bytes > 0)
 
 
 async def test_ns2_copies_for_an_absent_store_leave_the_room_for_new_samples(placed, monkeypatch):
     store, sizes = placed.stores[STAND_IN], {STAND_IN: 0}
-    sizes[STAND_IN] = 0.9 * sum(store.disk.needs().values())
+    sizes[STAND_IN] = 0.9 * sum(store.disk.needs.values())
 
     def room_bytes(folder, *_):
         used = placed.stores[folder.name].disk.samples.usage.total()

@@ -55,6 +55,9 @@ USUAL_HELD_BYTES = ArchiveSettings().held_bytes
 HELD_S = 7200  # of all samples, which is sixty events of two minutes
 LEAST_MEASURED_S = 30.0
 FUTURE_MS = 1_200_000
+# A full measurement takes 10 microseconds for each half. So the turns of the upkeep between two
+# grow with the halves, up to five, unless the room has changed by this share.
+HALVES_A_TURN, MOST_TURNS, ROOM_CHANGE = 400, 5, 0.01
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
 
@@ -109,7 +112,11 @@ class StoreDisk(StoreFolder):
         self.room_bytes, self._shares = 0, dict[int, float]()
         self._promised_bytes = math.inf  # of that room, to new samples of its own areas
         self.awaited_bytes = 0  # kept from all samples, so that `surplus.py` can free more
-        self.area_needs: dict[int, int] = {}  # as of `measure`, by each area's larger half
+        # As of `measure`: by half, by each area's larger half, and the halves whose share is less.
+        self.needs: dict[int, float] = {}
+        self.area_needs: dict[int, int] = {}
+        self.outgrowing: list[int] = []
+        self._sampled = set[int](), set[int]()  # the halves that have samples, and their areas
         self.accepted_ms: Span = (0, 0)
         rooms = (int(each.suffix[1:]) for each in self.folder.glob(f"{HELD_PREFIX}*"))
         self._held_room_bytes = max(rooms, default=USUAL_HELD_BYTES)
@@ -125,6 +132,7 @@ class StoreDisk(StoreFolder):
 
     def _take_areas(self, config: ClusterConfig) -> None:
         self.pmus = {node.number: node.pmus for node in config.with_role("area")}
+        self._turns_left = 0  # until the next full measurement
         self.paired = {node.number for node in config.with_role("standby")}
         self.areas, self._hostile_budget = set(self.pmus), config.hostile_budget
         self.duty, stores = duties(config)[self._name], writable_stores(config)
@@ -136,12 +144,23 @@ class StoreDisk(StoreFolder):
         super().close()
         self._lock.close()
 
+    def measure_if_due(self) -> None:
+        """Once in each turn of the upkeep. The room is always measured."""
+        room, self._turns_left = room_bytes(self.folder, self.settings), self._turns_left - 1
+        if self._turns_left > 0 and abs(room - self._shared_room) < ROOM_CHANGE * room:
+            self.room_bytes = room - self.awaited_bytes
+        else:
+            self.measure()
+
     def measure(self) -> None:
-        self.room_bytes = room_bytes(self.folder, self.settings)
+        self.room_bytes = self._shared_room = room_bytes(self.folder, self.settings)
+        turns = min(len(self.samples.usage) // HALVES_A_TURN, MOST_TURNS)
+        self._turns_left = turns if self.samples.is_surveyed else 0
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
         rates = self._rates()
         self._share_out(capacity, rates)
-        self._keep_room(self._needs_at(rates))
+        self.needs = self._needs_at(rates)
+        self._keep_room(self.needs)
         self.room_bytes -= self.awaited_bytes
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
             newest = Counter(self.promises.newest_ms(self.areas))
@@ -170,6 +189,7 @@ class StoreDisk(StoreFolder):
     def _keep_room(self, needs: dict[int, float]) -> None:
         """For new samples of its own areas, and to rewrite a slot that has others' as well."""
         self.area_needs = by_larger_half(needs)
+        self.outgrowing = [half for half, need in needs.items() if need > self.share_bytes(half)]
         if not self.samples.is_surveyed:
             self._promised_bytes = math.inf
             return
@@ -203,11 +223,8 @@ class StoreDisk(StoreFolder):
         needs = dict.fromkeys(self.areas, usual) | needs
         self._shares |= with_loans(unsized, needs, self.used_bytes, free, capacity)
 
-    def needs(self) -> dict[int, float]:
-        """The bytes that each half will have when its oldest expire."""
-        return self._needs_at(self._rates())
-
     def _needs_at(self, rates: dict[int, float]) -> dict[int, float]:
+        """The bytes that each half will have when its oldest expire."""
         kept_s, longer_s = needed_bytes(self.settings, 1), self.backlogs.overstay_s()
         return {half: rate * (kept_s + longer_s[half]) for half, rate in rates.items()}
 
@@ -288,7 +305,8 @@ class StoreDisk(StoreFolder):
             return "out_of_time"
         if self.room_bytes <= 0:
             return "full"
-        return "over_share" if self.used_bytes(name.half) >= self.share_bytes(name.half) else None
+        half = name.half
+        return "over_share" if self.used_bytes(half) >= self.share_bytes(half) else None
 
     def share_bytes(self, half: int) -> float:
         """An area that has left the cluster adds no samples, and keeps its copies."""
@@ -296,16 +314,21 @@ class StoreDisk(StoreFolder):
 
     def used_bytes(self, half: int) -> int:
         """Of its share. What is held has a budget of its own."""
-        return self.samples.usage[half] - self.held_usage[half] - self.lent_usage[half]
+        expired_bytes = self.held_usage.get(half, 0) + self.lent_usage.get(half, 0)
+        return self.samples.usage.get(half, 0) - expired_bytes
 
     def _used_by_larger_half(self, area: int) -> int:
         return max(self.used_bytes(area), self.used_bytes(~area))
 
     def sampled_areas(self) -> set[int]:
-        return set(map(area_of, self.samples.usage))
+        if self._sampled[0] != (halves := self.samples.usage.keys()):
+            self._sampled = set(halves), set(map(area_of, halves))
+        return self._sampled[1]
 
     def greedy_areas(self) -> list[int]:
         least = min(self._shares.values(), default=math.inf)
+        if max(self.samples.usage.values(), default=0) < least:
+            return []
         large = (half for half, size_bytes in self.samples.usage.items() if size_bytes >= least)
         return sorted(half for half in large if self.used_bytes(half) >= self.share_bytes(half))
 

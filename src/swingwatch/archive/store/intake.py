@@ -4,8 +4,8 @@ import asyncio
 import logging
 import math
 import time
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from swingwatch.archive.batch import Batch
@@ -19,7 +19,8 @@ from swingwatch.net.links import Link
 log = logging.getLogger(__name__)
 
 GATHER_S = 0.06  # fewer syncs, on a disk that the ledger may share, for a little delay
-# It hears nothing during a nap, so it takes none during a flood, or so soon after a read.
+# It hears nothing during a nap. So it takes none during a flood, while connections wait for their
+# handshakes, or so soon after a read that others may follow.
 NAPS, READING_S = 3, 1.0
 RATE_MEMORY_S = 60.0
 GATHER_BYTES = 4 << 20
@@ -27,6 +28,7 @@ SLOW_S = 1.0
 FAILURE_SHOWN_S = 30.0
 SHARED_BYTES_PER_S = 64e6  # for all the areas that send as fast as they can. A core takes more
 TURN_S = (0.005, 1.0)  # a shorter wait is not worth a timer, and a longer one breaks the link
+COUNTED_S = 10.0  # an area that sends too little in this time to wait for its turn starts afresh
 
 Asker = tuple[Link, int]
 
@@ -39,16 +41,18 @@ class Intake:
         self._waiting, self._gathered_bytes = asyncio.Event(), 0
         self._recent_bytes, self._recent_at_s = 0.0, time.monotonic()
         self._turns: dict[Link, asyncio.Task[None]] = {}  # the links that wait for theirs
-        self._taken: Counter[int] = Counter()  # bytes from each area, since it last waited
+        self._taken = defaultdict[int, int](int)  # bytes from each half, since it last waited
+        self._counted_from_s = time.monotonic()
         self._failure, self._failed_at_s = "", -math.inf
         self.is_failing = False  # its last write of batches failed
 
     def add_batch(self, batch: Batch, asker: Asker) -> None:
-        self._disk.note_acknowledging(batch.name.half, batch.name.start_ms)
-        self._disk.restored.note(batch.name)
-        self._batches[batch.name.slot].append((batch, asker))
-        self._disk.room_bytes -= len(batch.blob)
-        self._gathered_bytes += len(batch.blob)
+        disk, name, size_bytes = self._disk, batch.name, len(batch.blob)
+        disk.note_acknowledging(name.half, name.start_ms)
+        disk.restored.note(name)
+        self._batches[name.slot].append((batch, asker))
+        disk.room_bytes -= size_bytes
+        self._gathered_bytes += size_bytes
         if self._gathered_bytes > GATHER_BYTES:  # as after a pause, when every link has a backlog
             self._commit()
         else:
@@ -57,10 +61,12 @@ class Intake:
     def take_turns(self, link: Link, half: int, size_bytes: int) -> None:
         """Shares the store's time, so that backlogs and floods slow only one another. An area whose
         size is known gets twice its rate besides."""
-        self._taken[half] += size_bytes
+        taken = self._taken[half] = self._taken[half] + size_bytes
         rate = SHARED_BYTES_PER_S / (len(self._turns) + 1)
+        if taken < rate * TURN_S[0]:
+            return
         pmus = self._disk.pmus.get(area_of(half), 0)
-        wait_s = self._taken[half] / (rate + 2 * PMU_BYTES_PER_S * pmus)
+        wait_s = taken / (rate + 2 * PMU_BYTES_PER_S * pmus)
         if wait_s > TURN_S[0] and link not in self._turns:
             del self._taken[half]
             self._turns[link] = asyncio.create_task(link.hold_off(min(wait_s, TURN_S[1])))
@@ -79,12 +85,12 @@ class Intake:
     def problem(self) -> str:
         return self._failure if time.monotonic() - self._failed_at_s < FAILURE_SHOWN_S else ""
 
-    async def run(self) -> None:
+    async def run(self, has_callers: Callable[[], object]) -> None:
         """Writes on the event loop: a store has nothing better to do while its disk is busy."""
         while True:
             await self._waiting.wait()
             for _ in range(NAPS):
-                if self._turns or time.monotonic() < self.read_at_s + READING_S:
+                if self._turns or has_callers() or time.monotonic() < self.read_at_s + READING_S:
                     await asyncio.sleep(GATHER_S / NAPS)
                 else:  # one wake-up for many messages saves a fifth of a store's processor time
                     time.sleep(GATHER_S / NAPS)
@@ -94,6 +100,9 @@ class Intake:
 
     def _commit(self) -> None:
         started_s, self._gathered_bytes = time.monotonic(), 0
+        if started_s > self._counted_from_s + COUNTED_S:
+            self._counted_from_s = started_s
+            self._taken.clear()
         self._commit_promises()
         while self._batches:
             self._commit_batches(*self._batches.popitem())

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
 
-from swingwatch.archive.limits import by_larger_half
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import PeerPoll, Polled
 from swingwatch.archive.store.disk import StoreDisk
@@ -48,6 +47,7 @@ class StorePeers:
         # With two centres, `nodes/store_marks.py` sets these.
         self.wants_to_be_alone, self.left_behind = False, set[str]()
         self.silent_s = self.unmarked_at_s = math.inf
+        self._load: tuple[object, float] = None, 0.0  # with what it was worked out from
         if legacy:
             disk.promises.inherit(legacy)
 
@@ -109,10 +109,11 @@ class StorePeers:
 
     def needed_bytes(self) -> int:
         """What this store needs at the measured rates, also of the areas that it may take over."""
-        needs = self._disk.needs()
-        told = [by_larger_half(needs), *(each.area_needs for each in self._polls())]
-        sizes = reduce(or_, map(Counter, told), Counter[int]())
-        return round(max(sum(needs.values()), self._disk.duty.load(sizes)))
+        disk = self._disk
+        told = [disk.area_needs, *(each.area_needs for each in self._polls())]
+        if self._load[0] != (basis := (told, disk.duty)):  # every gateway asks, every 2 s
+            self._load = basis, disk.duty.load(reduce(or_, map(Counter, told), Counter[int]()))
+        return round(max(sum(disk.needs.values()), self._load[1]))
 
     def sampled_areas(self) -> set[int]:
         """Those of which some store has samples, whether or not they are still in the cluster."""

@@ -17,6 +17,7 @@ from swingwatch.archive.batch import (
     Batch,
     DamagedBatch,
     damage_if_unreadable,
+    is_plainly_frameless,
     unpack,
 )
 from swingwatch.archive.echoes import differing
@@ -44,7 +45,7 @@ class Referee:
         self._all_time = Allowance(*FOR_ALL_S)
         self._waiting: dict[int, deque[Batch]] = {}  # by half, in the order of their turns
         self._has_work, self.waiting_bytes = asyncio.Event(), 0
-        self._unechoed: defaultdict[int, list[Span]] = defaultdict(list)  # of each area's standby
+        self._unechoed: dict[int, list[Span]] = {}  # of each area's standby
         self._differed_at_s: dict[int, float] = {}
 
     def differing_areas(self) -> list[int]:
@@ -54,7 +55,11 @@ class Referee:
     def look_at(self, batch: Batch) -> None:
         """Only puts it in line."""
         name = batch.name
-        if not is_standby(name.half) and ~name.half not in self._time:  # no standby has stored any
+        if is_standby(name.half):
+            if not self._may_have_frames(batch):
+                return
+            self._unechoed.setdefault(name.area, [])
+        elif name.area not in self._unechoed:  # its standby has stored only echoes
             return
         is_full = len(self._waiting.get(name.half, ())) >= WAITING_BATCHES
         if not is_full and self.waiting_bytes < WAITING_BYTES and self._has_time(name.half):
@@ -73,6 +78,14 @@ class Referee:
                     self._has_work.clear()
                 await self._take_turn(batch)
                 self.waiting_bytes -= len(batch.blob)
+
+    def _may_have_frames(self, batch: Batch) -> bool:
+        """A worker's answer would cost ten times as much."""
+        if not self._has_time(half := batch.name.half):
+            return False
+        started_s, is_frameless = time.thread_time(), is_plainly_frameless(batch)
+        self._charge(half, time.thread_time() - started_s)
+        return not is_frameless
 
     def _has_time(self, half: int) -> bool:
         return self._time[half].spend(0) and self._all_time.spend(0)

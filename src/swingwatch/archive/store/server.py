@@ -13,7 +13,7 @@ from swingwatch.archive.batch import (
     MAX_BATCH_BYTES,
     SLOT_MS,
     DamagedBatch,
-    damage_if_unreadable,
+    decoded,
     digest_of,
     verify,
 )
@@ -48,6 +48,7 @@ AREA_SUCCESSION_S = (0.002, 0.5)  # likewise, for what its last process has left
 CLOCK_ERROR_S = 60.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
+READS = (messages.Describe, messages.Find, messages.Fetch)
 HOLDERS = (messages.PutHold, messages.ListHolds)
 YIELDING_BY_ROLE = {"store": Yielding.REPAIR, "gateway": Yielding.DOWNLOAD}  # on a long link
 REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
@@ -94,6 +95,7 @@ class Store:
         self._long_answers: set[asyncio.Task[None]] = set()
         self._succeeding: set[int] = set()  # the halves whose successors are being answered
         self._links: dict[Link, None] = {}  # in the order that they came
+        self._linked_halves: set[str] = set()
         self.is_alone = False
         self._work: defaultdict[int, Allowance] = defaultdict(
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
@@ -106,7 +108,8 @@ class Store:
 
     def _take_areas(self) -> None:
         nodes = self._context.config.with_role("area", "standby")
-        self._half_of |= {node.name: half_of(node) for node in nodes}
+        self._half_of |= {node.name: half_of(node) for node in nodes}  # with those that have left
+        self._area_of = {node.name: node.number for node in nodes}
 
     async def run(self) -> None:
         context = self._context
@@ -121,7 +124,8 @@ class Store:
             server = await serve(context, context.node.port, self, limits, takes_stripes=True)
             try:
                 async with asyncio.TaskGroup() as group:
-                    for part in (self.intake, self.peers, self.repairer, self.scrubber):
+                    group.create_task(self.intake.run(lambda: server.queued))
+                    for part in (self.peers, self.repairer, self.scrubber):
                         group.create_task(part.run())
                     group.create_task(self.referee.run())
                     group.create_task(self._keep_up())
@@ -139,6 +143,8 @@ class Store:
 
     def link_up(self, link: Link) -> None:
         self._links[link] = None
+        if link.role == "area":  # its older link has been closed
+            self._linked_halves.add(link.peer)
         if self.is_alone:
             link.send(messages.encode(messages.Alone(True)))
 
@@ -154,18 +160,19 @@ class Store:
 
     def link_down(self, link: Link) -> None:
         self._links.pop(link, None)
+        self._linked_halves.discard(link.peer)
 
     def received(self, link: Link, payload: bytes) -> None:
         try:
-            with damage_if_unreadable():
-                request = messages.request_decoder.decode(payload)
+            request = decoded(messages.request_decoder.decode, payload)
             if not isinstance(request, REQUESTS_BY_ROLE[link.role]):
                 return link.expel(f"it may not send {type(request).__name__}")
-            if link.role == "area" and (offence := self._offence(link, request)):
-                return link.expel(offence)
-            if link.role == "area":  # any request can be padded with fields that nobody reads
-                self.intake.take_turns(link, self._half_of[link.peer], len(payload))
-            if isinstance(request, messages.Describe | messages.Find | messages.Fetch):
+            if link.role == "area":
+                if offence := self._offence(half := self._half_of[link.peer], request):
+                    return link.expel(offence)
+                # Any request can be padded with fields that nobody reads.
+                self.intake.take_turns(link, half, len(payload))
+            elif isinstance(request, READS):
                 self.intake.read_at_s = time.monotonic()
             reply = self._answer(link, request)
         except DamagedBatch as error:
@@ -181,20 +188,20 @@ class Store:
                 link.send(messages.encode(reply))
         return None
 
-    def _offence(self, link: Link, request: Request) -> str:
-        half, items = self._half_of[link.peer], 0
-        if isinstance(request, messages.Fetch):
-            items, areas = len(request.names), {name.area for name in request.names}
-        elif isinstance(request, messages.Promise):
-            items, areas = len(request.claims), {request.area}
-            if not all(is_lane_of(claim[0], is_standby(half)) for claim in request.claims):
-                return "it named a lane of the other half"
+    def _offence(self, half: int, request: Request) -> str:
+        items, is_own = 0, True
+        if isinstance(request, messages.Promise):
+            items, is_own = len(request.claims), request.area == area_of(half)
+            for lane, _, _ in request.claims:
+                if not is_lane_of(lane, is_standby(half)):
+                    return "it named a lane of the other half"
+        elif isinstance(request, messages.Fetch):
+            items, is_own = len(request.names), {n.area for n in request.names} <= {area_of(half)}
         elif isinstance(request, messages.Find):
             # A successor's question has an allowance of its own, and must hold up no batch.
-            items, areas = 0 if request.for_successor else AREA_NAMES, {request.area}
-        else:
-            areas = set()
-        if areas - {area_of(half)}:
+            items = 0 if request.for_successor else AREA_NAMES
+            is_own = request.area == area_of(half)
+        if not is_own:
             return "it named another area"
         return "" if self._work[half].spend(1 + items / ITEMS_PER_MESSAGE) else "it asks too often"
 
@@ -352,6 +359,8 @@ class Store:
         blobs = [batch.blob if batch else b"" for batch in batches]
         if is_area:
             half, size_bytes = self._half_of[link.peer], sum(map(len, blobs))
+            if size_bytes > FETCH_BYTES // 2:  # so it may want more
+                self.intake.read_at_s = time.monotonic()
             if area_of(half) in self.disk.paired:  # it reads all of them
                 self.intake.take_turns(link, half, size_bytes)
             elif not self._reading[half].spend(size_bytes):
@@ -401,7 +410,7 @@ class Store:
         return messages.StoreStatus(
             name=self._context.name,
             current=self.peers.current and not self.peers.may_be_marked,
-            linked_areas=sum(link.role == "area" for link in self._links),
+            linked_areas=len(self._linked_halves),
             stored_bytes=samples.usage.total(),
             room_bytes=self.disk.room_bytes,
             ingest_bytes_per_s=self.intake.bytes_per_s(),
@@ -423,14 +432,13 @@ class Store:
         )
 
     def _unlinked_areas(self) -> int:
-        linked, own = {link.peer for link in self._links}, self.repairer.future_areas
-        halves = self._context.config.with_role("area", "standby")
-        return sum(node.number in own and node.name not in linked for node in halves)
+        unlinked = self._area_of.keys() - self._linked_halves
+        return sum(self._area_of[name] in self.repairer.future_areas for name in unlinked)
 
     def _problems(self) -> list[str]:
         disk = self.disk
         problems = [self.intake.problem()]
-        needs = disk.needs()
+        needs = disk.needs
         capacity = disk.samples.usage.total() - disk.held_usage.total() + disk.room_bytes
         if disk.room_bytes <= 0:
             problems.append(
@@ -443,7 +451,7 @@ class Store:
                 f"at this rate its disk is full before samples expire{when}: they need "
                 f"{needed / 1e9:.1f} GB, and it has {capacity / 1e9:.1f} GB"
             )
-        elif large := _areas(half for half in needs if needs[half] > disk.share_bytes(half)):
+        elif large := _areas(disk.outgrowing):
             problems.append(
                 f"at this rate areas {large} use up their share of its disk before samples expire. "
                 "Give their `pmus` in the description, or raise it"
@@ -486,7 +494,7 @@ class Store:
             try:
                 if self.peers.current and (put_off := disk.restored.settle()):
                     await disk.promises.add_in_steps(disk.kept_parts(put_off))
-                disk.measure()
+                disk.measure_if_due()
                 disk.samples.notice_removals()
                 disk.samples.close_idle()
                 disk.sealed.retry_unreadable()

@@ -16,6 +16,7 @@ from swingwatch.archive.store.log import BatchLog, Places
 from swingwatch.system.files import sync_folder
 
 ROW_COST_BYTES = 128  # what a batch takes in the index
+NAMES_REMEMBERED = 4096
 SCHEMA = """
 CREATE TABLE batches (sequence INTEGER PRIMARY KEY, area, start_ms, end_ms, digest, at, size);
 CREATE UNIQUE INDEX by_name ON batches (area, start_ms, end_ms, digest);
@@ -52,6 +53,8 @@ class SlotFile:
             self.close = opened.pop_all().close
         # By area: its longest batch, which says how far back a search must begin.
         self._longest_ms: dict[int, int] = {}
+        # The names that it indexed last, which repair is about to hear of from every other store.
+        self._newest, self._older = set[BatchName](), set[BatchName]()
         self._began_empty = last is None  # so that it has seen every batch come
 
     def tip(self) -> int:
@@ -70,20 +73,21 @@ class SlotFile:
         return {source: int(at) for source, at in self._db.execute("SELECT * FROM cursors")}
 
     def index(
-        self, places: Places, cursors: Cursors, unreadable: Container[BatchName]
+        self, places: Places, cursors: Cursors, unreadable: Container[BatchName], are_absent: bool
     ) -> Counter[int]:
         """Of batches that are synced in the log. Returns the bytes that each half has gained.
 
         A batch that it already has gets the new place only if that copy is `unreadable`.
         """
-        absent = set(self.missing(places))
+        absent = set(places if are_absent else self.missing(places))
         new = [name for name in places if name in absent or name in unreadable]
         # Numbering from the clock means that a disk that was rolled back never reuses a number.
         first = max(self.tip() + 1, time.time_ns() // 1000)
         rows = [(number, *_key(name), *places[name]) for number, name in enumerate(new, first)]
         gained: Counter[int] = Counter()
         for name in absent:
-            gained[name.half] += places[name][1] + ROW_COST_BYTES
+            half = name.half
+            gained[half] = gained.get(half, 0) + places[name][1] + ROW_COST_BYTES
             if self._began_empty or name.area in self._longest_ms:
                 longest_ms = self._longest_ms.get(name.area, 0)
                 self._longest_ms[name.area] = max(longest_ms, name.end_ms - name.start_ms)
@@ -93,11 +97,15 @@ class SlotFile:
             self._db.executemany("INSERT INTO batches VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
             self._db.executemany(ADD_USAGE, gained.items())
             self._db.executemany("REPLACE INTO cursors VALUES (?, ?)", cursors.items())
+        if len(self._newest) > NAMES_REMEMBERED:
+            self._newest, self._older = set(), self._newest
+        self._newest.update(new)
         return gained
 
     def forget(self, sequences: Sequence[int]) -> None:
         """Drops damaged rows, and the cursors, so that the other stores are gone through again."""
         query = "SELECT size, area, start_ms, end_ms, digest FROM batches WHERE sequence = ?"
+        self._newest, self._older = set(), set()
         with self._db:
             for sequence in sequences:
                 for size, name in _numbered(self._db.execute(query, (sequence,))):
@@ -107,6 +115,7 @@ class SlotFile:
 
     def missing(self, names: Iterable[BatchName]) -> list[BatchName]:
         query = f"SELECT 1 FROM batches WHERE {NAMED}"
+        names = [name for name in names if name not in self._newest and name not in self._older]
         with self._db:
             self._db.execute("BEGIN")  # or each query would lock and unlock the file
             return [name for name in names if not self._db.execute(query, _key(name)).fetchone()]
@@ -159,8 +168,14 @@ class SlotFile:
         return _numbered(rows)
 
 
+class _Numbered(msgspec.Struct, array_like=True):
+    """msgspec would work a bare type out anew for each call."""
+
+    rows: list[tuple[int, BatchName]]
+
+
 def _numbered(rows: sqlite3.Cursor) -> list[tuple[int, BatchName]]:
-    return msgspec.convert([(row[0], row[1:]) for row in rows], list[tuple[int, BatchName]])
+    return msgspec.convert([[(row[0], row[1:]) for row in rows]], _Numbered).rows
 
 
 def _key(name: BatchName) -> tuple[int, int, int, bytes]:

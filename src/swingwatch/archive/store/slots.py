@@ -116,7 +116,7 @@ class Slots:
         new = [by_name[name] for name in self.missing(slot, list(by_name))]
         with self.using(slot) as file:
             places = file.log.append(new)
-        return self._index(slot, places, cursors)
+        return self._index(slot, places, cursors, are_absent=not self.unreadable.get(slot))
 
     async def add_stream(self, slot: int, groups: AsyncIterable[list[Batch]]) -> None:
         """As `add`, but a thread writes and syncs the log, and the index is seldom synced."""
@@ -144,9 +144,12 @@ class Slots:
                 self._index(slot, places, None)
             own.close()
 
-    def _index(self, slot: int, places: Places, cursors: Cursors | None) -> int:
+    def _index(
+        self, slot: int, places: Places, cursors: Cursors | None, are_absent: bool = False
+    ) -> int:
         with self.using(slot) as file:
-            gained = file.index(places, cursors or {}, unreadable := self.unreadable.get(slot, {}))
+            unreadable = self.unreadable.get(slot, {})
+            gained = file.index(places, cursors or {}, unreadable, are_absent)
             state = self.states[slot]
             state.tip = file.tip()
         for name in unreadable.keys() & places:

@@ -4,7 +4,7 @@ encoded once and goes straight to the sockets: no task wakes, and nobody waits f
 import asyncio
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from typing import NamedTuple
@@ -37,7 +37,8 @@ class Framing(NamedTuple):
 @lru_cache(maxsize=64)
 def _deflated(event: bytes) -> bytes:
     """Blocks that refer to nothing before them, so the same bytes continue any client's stream."""
-    packer = zlib.compressobj(zlib.Z_BEST_SPEED, wbits=-zlib.MAX_WBITS)
+    bits = min(max(9, len(event).bit_length()), zlib.MAX_WBITS)  # a heartbeat needs no big tables
+    packer = zlib.compressobj(zlib.Z_BEST_SPEED, wbits=-bits, memLevel=bits - 7)
     return packer.compress(event) + packer.flush(zlib.Z_SYNC_FLUSH)
 
 
@@ -66,35 +67,40 @@ class Subscribers:
 
         A client whose link has not taken the last record catches up at its own pace. So when this
         gateway gets a backlog from the ledger, no client's buffer overflows."""
-        started_s = time.perf_counter()
-        places, ready = (None, sequence - 1), []
-        for subscriber in self.all:
-            if subscriber.sequence in places and not subscriber.transport.is_closing():
+        started_s, places = time.perf_counter(), (None, sequence - 1)
+
+        def ready() -> Iterator[Subscriber]:
+            """In one pass with the writes, as a connection's state is not in the CPU's cache."""
+            for subscriber in self.all:
+                if subscriber.sequence not in places or subscriber.transport.is_closing():
+                    continue
                 if subscriber.transport.get_write_buffer_size():
                     subscriber.sequence = sequence - 1
                     subscriber.fell_behind.set()
                 else:
-                    ready.append(subscriber)
-        _write(ready, event)
-        for subscriber in ready:
-            subscriber.sequence, subscriber.has_time = sequence, True
+                    subscriber.sequence, subscriber.has_time = sequence, True
+                    yield subscriber
+
+        _write(ready(), event)
         self.last_fan_out_s = time.perf_counter() - started_s
 
     def announce(self, event: bytes) -> None:
-        _write(self._keeping_up(), lambda _: [event])
+        _write(self._keeping_up(self.all), lambda _: [event])
 
     def announce_to_laggards(
         self, end: int, lacks: Callable[[Subscriber], bool], event: bytes
     ) -> None:
         """For those that are still catching up, and have not got that window's record."""
-        behind = list(filter(lacks, self._keeping_up()))
+        behind = self._keeping_up(filter(lacks, self.all))
         _write(behind, lambda _: [event])
         for subscriber in behind:
             subscriber.overdue_end = end
 
     def beat(self, heartbeat: bytes) -> None:
         """Only for those that got none with a record, as even a small write is costly."""
-        _write([each for each in self._keeping_up() if not each.has_time], lambda _: [heartbeat])
+        _write(
+            self._keeping_up(each for each in self.all if not each.has_time), lambda _: [heartbeat]
+        )
         for subscriber in self.all:
             subscriber.has_time = False
 
@@ -107,9 +113,9 @@ class Subscribers:
         for subscriber in self.all:
             subscriber.transport.abort()
 
-    def _keeping_up(self) -> list[Subscriber]:
+    def _keeping_up(self, among: Iterable[Subscriber]) -> list[Subscriber]:
         """Drops those furthest behind. They resume by Last-Event-ID, and lose nothing."""
-        connected = [each for each in self.all if not each.transport.is_closing()]
+        connected = [each for each in among if not each.transport.is_closing()]
         unsent = {s: size for s in connected if (size := s.transport.get_write_buffer_size())}
         total = sum(unsent.values())
         for subscriber in sorted(unsent, key=unsent.__getitem__, reverse=True):
@@ -122,7 +128,7 @@ class Subscribers:
         return connected
 
 
-def _write(subscribers: list[Subscriber], event: Callable[[bool], Sequence[bytes]]) -> None:
+def _write(subscribers: Iterable[Subscriber], event: Callable[[bool], Sequence[bytes]]) -> None:
     @cache
     def framed(is_brief: bool, framing: Framing) -> bytes:
         return framing.frame(*event(is_brief))

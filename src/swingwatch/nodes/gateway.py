@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 
 from swingwatch.archive.client import Archive
 from swingwatch.arrays import STEP_S
@@ -12,8 +13,13 @@ from swingwatch.gateway.feed import HEARTBEAT_PHASE_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import Ledger
 
+# Each write with TLS lets another thread run, and waits this long to get the interpreter back. At
+# the default of 5 ms, a record to 1,000 clients waits until a busy thread has finished.
+SWITCH_INTERVAL_S = 0.0001
+
 
 async def run(context: NodeContext) -> None:
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     async with Ledger(context) as ledger, Archive(context) as archive:
         gateway = Gateway(context, ledger, archive)
         collecting = asyncio.create_task(_collect_between_records(gateway.clock))

@@ -39,7 +39,7 @@ class Access:
         context.follow(self._follow_certificate)
         self.host = context.node.host
         self._uses: set[tuple[str, str | None, float]] = set()
-        self._running: dict[int, web.Request] = {}
+        self._running: dict[str, dict[int, web.Request]] = {}  # those that need a token, by token
         if not is_loopback(self.host) and not (
             self.tls and (settings.oidc or load_holders(context.root, context.bundle))
         ):
@@ -86,22 +86,25 @@ class Access:
         neighbour, it gives the shape to which the answer must be reduced."""
         shape = self._check_read(request)
         self._note_first_use(request)
-        self._running[id(request)] = request
+        if not self.needs_token(request):
+            yield shape
+            return
+        (own := self._running.setdefault(token := _token_in(request), {}))[id(request)] = request
         try:
             yield shape
         finally:
-            del self._running[id(request)]
+            del own[id(request)]
+            if not own:
+                del self._running[token]
 
     async def keep_ending_revoked(self) -> None:
         while True:
             await asyncio.sleep(RECHECK_S)
             self._follow_certificate()
-            needing = (each for each in self._running.values() if self.needs_token(each))
-            by_token = {each.headers.get("Authorization"): each for each in needing}
-            revoked = {token for token, each in by_token.items() if not self.signed_in(each)}
-            for request in self._running.values() if revoked else ():
-                if request.transport and request.headers.get("Authorization") in revoked:
-                    request.transport.abort()
+            for own in self._running.values():
+                if not self.signed_in(next(iter(own.values()))):
+                    for transport in filter(None, (request.transport for request in own.values())):
+                        transport.abort()
 
     def needs_token(self, request: web.Request) -> bool:
         is_open = request.path in OPEN_PATHS or request.path.startswith(CONSOLE_PREFIX)

@@ -18,6 +18,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple
 
+import aiohttp
 import psutil
 import uvloop
 
@@ -26,7 +27,7 @@ from bench.ledger_rig import open_ledger_rig, spread
 from bench.publisher import Publisher
 from swingwatch.arrays import STEP_S
 from swingwatch.config import save_config
-from swingwatch.gateway.follow import RECONNECT_S, SILENCE_S, open_session
+from swingwatch.gateway.follow import RECONNECT_S, SILENCE_S, open_session, read_stream
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.addresses import free_port
 
@@ -85,19 +86,32 @@ async def _measure(options: argparse.Namespace) -> None:
             listening = [
                 loop.run_in_executor(pool, _listen, crowd, node.host, share) for _ in others
             ]
-            used_s, writing_s = {}, []
+            used_s, writing_s, stayed_s = {}, [], dict[int, float]()
+            url = f"https://{node.host}:{node.port}"
             async with open_session(token, authority) as session:
+                staying = asyncio.create_task(_stay(session, url, stayed_s))
                 while (now_s := time.time()) < crowd.until_s - 1:
                     used_s[now_s] = sum(gateway.cpu_times()[:2])
                     if now_s > from_s + options.duration / 2 and now_s % STEP_S > 1.75:
-                        url = f"https://{node.host}:{node.port}"
                         writing_s.append(await metric(session, url, "fan_out_seconds"))
                     await asyncio.sleep(0.25)
+                staying.cancel()
             memory = gateway.memory_info().rss >> 20
             heard = await asyncio.gather(*listening)
         publishing.cancel()
     _report(crowd, share * len(others), heard, used_s, publisher)
+    appended_s = publisher.appended_s.items()
+    delays_s = [stayed_s[n] - at_s for n, at_s in appended_s if at_s > from_s and n in stayed_s]
+    print(f"from the append to a client that stayed: {spread(delays_s)}")
     print(f"writing a record: {spread(writing_s)}; the gateway's memory: {memory} MiB")
+
+
+async def _stay(session: aiohttp.ClientSession, url: str, times_s: dict[int, float]) -> None:
+    while True:
+        with suppress(aiohttp.ClientError):  # as when it came before the gateway knew the time
+            async for event in read_stream(session, url):
+                times_s[event.id or 0] = time.time()
+        await asyncio.sleep(RECONNECT_S)
 
 
 def _report(

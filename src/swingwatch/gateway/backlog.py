@@ -18,6 +18,9 @@ from swingwatch.gateway.subscribers import Framing, Subscriber
 from swingwatch.ledger.chain import Entry
 
 PREPARED_RECORDS = 1024  # about half an hour
+# In one turn of the event loop. A new record waits for these, but with fewer a crowd would crawl
+# while other work makes the turns slow, as when the gateway has just started.
+CLIENTS_AT_ONCE = 4
 
 
 class Prepared:
@@ -43,7 +46,7 @@ class Backlog:
         self._is_in_use = False
         self._waiting: list[tuple[int, int, asyncio.Future[None]]] = []  # a heap
         self._arrivals = itertools.count()
-        self._is_serving = False  # a client has the turn, or is about to be given it
+        self._serving: set[asyncio.Future[None]] = set()
 
     def prepared(self, entry: Entry) -> Prepared:
         self._is_in_use = True
@@ -61,23 +64,20 @@ class Backlog:
 
     @asynccontextmanager
     async def turn(self, records_behind: int) -> AsyncIterator[None]:
-        """One client at most is served in each turn of the event loop, the nearest first. Those
-        that lack more than can be kept prepared take equal turns, and so stay together."""
+        """The nearest client goes first. Those that lack more than can be kept prepared take equal
+        turns, and so stay together."""
         loop, rank = asyncio.get_running_loop(), min(records_behind, PREPARED_RECORDS)
         heappush(self._waiting, (rank, next(self._arrivals), given := loop.create_future()))
-        if not self._is_serving:
-            self._is_serving = True
-            loop.call_soon(self._serve_next)
         try:
-            await given
+            self._give_turns()
+            await (asyncio.sleep(0) if given.done() else given)  # the loop turns in any case
             yield
         finally:
-            if given.done() and not given.cancelled():
-                loop.call_soon(self._serve_next)  # not at once, so that this client can ask again
+            self._serving.discard(given)
+            self._give_turns()
 
-    def _serve_next(self) -> None:
-        while self._waiting:
+    def _give_turns(self) -> None:
+        while self._waiting and len(self._serving) < CLIENTS_AT_ONCE:
             if not (given := heappop(self._waiting)[-1]).cancelled():
+                self._serving.add(given)
                 given.set_result(None)
-                return
-        self._is_serving = False

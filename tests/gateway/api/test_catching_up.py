@@ -75,8 +75,8 @@ async def test_rg2_so_is_one_that_is_let_in_just_after_the_window_has_ended(rig)
         assert await until(lambda: words_of(behind, rig.end)) == ["overdue"]
 
 
-async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monkeypatch):
-    turn, served = 0, set()
+async def test_rg2_one_turn_of_the_loop_catches_up_only_a_few_clients(rig, monkeypatch):
+    turn, served = 0, []
 
     async def count_turns():
         nonlocal turn
@@ -84,7 +84,7 @@ async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monke
             turn += 1
             await asyncio.sleep(0)
 
-    before_each_slice(monkeypatch, lambda client: served.add((turn, client)))
+    before_each_slice(monkeypatch, lambda client: served.append((turn, client)))
     rig.publish(count=20)
     rig.links[0].cut = True  # so that they all begin together
     await rig.start(0)
@@ -95,7 +95,7 @@ async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monke
         await until(lambda: len(rig.gateways[0].feed.subscribers.all) == 20)
         rig.links[0].cut = False
         await until(lambda: all(any(each.id == 20 for each in events) for events in clients))
-    assert set(Counter(turn for turn, _ in served).values()) == {1}
+    assert max(Counter(turn for turn, _ in served).values()) <= 4
 
 
 async def test_nx1_a_crowd_shares_the_work_of_catching_up(rig, monkeypatch):
@@ -119,20 +119,22 @@ async def test_nx1_a_crowd_shares_the_work_of_catching_up(rig, monkeypatch):
     assert len(decoded) == 100 and len(records) == len(set(records)) == 199
 
 
-async def test_nx1_the_nearest_client_is_finished_first():
+async def test_nx1_a_few_near_clients_are_finished_before_more_are_begun():
     turns, served = backlog.Backlog(), []
 
-    async def catch_up(name, behind):
+    async def catch_up(number, behind):
         for left in range(behind, 0, -1):
             async with turns.turn(left):
-                served.append(name)
+                served.append(number)
 
-    clients = {name: asyncio.create_task(catch_up(name, n)) for name, n in (("a", 4), ("b", 2))}
-    clients |= {name: asyncio.create_task(catch_up(name, n)) for name, n in (("c", 1), ("d", 2))}
+    clients = [asyncio.create_task(catch_up(n, 30 if n < 50 else 10)) for n in range(100)]
     await asyncio.sleep(0)
-    clients.pop("c").cancel()  # it leaves while it waits
-    await asyncio.gather(*clients.values())
-    assert "".join(served) == "bbddaaaa"
+    for leaving in clients.pop(), clients.pop(0):  # one waits for its turn, and one has it
+        leaving.cancel()
+    await asyncio.gather(*clients)
+    finished = list(dict.fromkeys(reversed(served)))[::-1]
+    assert sorted(finished[:49]) == list(range(50, 99))
+    assert len(set(served[:50])) < 20  # with equal turns, all would have been begun
 
 
 async def test_nx1_a_backlog_from_the_ledger_drops_no_client_on_a_narrow_link(rig, monkeypatch):

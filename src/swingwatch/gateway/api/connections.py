@@ -34,7 +34,7 @@ MOST_REQUEST_BYTES = 32 << 10
 PIECE_BYTES = 32 << 10
 MOST_HELD_BYTES = 128 << 20  # of all the long answers that wait for their readers
 ACCEPTED_AT_ONCE = 32  # in one turn of the event loop, so that a crowd gets in while turns are slow
-PLACED_AT_ONCE = 8  # likewise. A record may have to wait for their handshakes
+PLACED_AT_ONCE = 4  # likewise. A record may have to wait for their handshakes
 RETRY_S = 0.05
 
 

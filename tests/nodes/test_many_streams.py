@@ -3,12 +3,16 @@
 from collections import Counter
 
 import pytest
+from support.pmu import configuration
 
 from bench.cost.area import replayed_area
 from bench.cost.frames import ORIGIN_S, real
 from bench.cost.meter import Meter
+from swingwatch.config import Stream
 from swingwatch.phasor import streams
-from swingwatch.phasor.streams import StreamLink
+from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.streams import StreamLink, StreamReader
 
 STREAMS = 12
 
@@ -58,3 +62,10 @@ def test_idle_links_are_checked_together_and_between_windows(monkeypatch):
         monkeypatch.setattr(streams.time, "time", lambda now_s=now_s: now_s)
         wakes_s.add(round(now_s + streams._until_check_s(), 2))
     assert len(wakes_s) == 1 and 1 < wakes_s.pop() % 2 < 1.5
+
+
+async def test_no_layout_is_worked_out_again_however_many_streams_an_area_reads():
+    StreamReader([Stream(host="127.0.0.1", port=1, idcode=n) for n in range(1, 301)])
+    frames = [encode_configuration(configuration(1, first_idcode=n)) for n in range(1, 301)]
+    layouts = list(map(layout_of, frames))
+    assert all(layout_of(frame) is own for frame, own in zip(frames, layouts, strict=True))

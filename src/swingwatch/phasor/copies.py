@@ -10,8 +10,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.phasor.codec.configuration import LAYOUTS_KEPT, NAME_BYTES
+from swingwatch.phasor.codec.configuration import NAME_BYTES
 from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.kept import kept_for_each_stream
 from swingwatch.phasor.fingerprints import LEAST_ALIKE, MOST_TRIED, glances, in_steps, with_a_match
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.same_as import Row, repeated
@@ -58,7 +59,7 @@ def pmu_of(key: SensorKey) -> Pmu:
     return Pmu(idcode, name.encode()[:NAME_BYTES].rstrip(), nominal_hz, rate, repeat)
 
 
-@lru_cache(maxsize=LAYOUTS_KEPT)
+@kept_for_each_stream
 def _pmus_of(layout: Layout) -> list[Pmu]:
     return [*map(pmu_of, sensor_keys(layout))]
 
@@ -309,7 +310,7 @@ def _lines_of(track: Track, pmus: Sequence[Hashable]) -> list[Hashable]:
     return [(pmus[at], own[at].name, current) for at, current in lines]
 
 
-@lru_cache(maxsize=LAYOUTS_KEPT)
+@kept_for_each_stream
 def _currents_of(layout: Layout) -> list[tuple[str, int]]:
     """Each line within its station, the same whether or not a CFG-2 frame has cut its name."""
     found = []

@@ -38,7 +38,6 @@ CFG3_COMPONENT_BITS = 0x07
 CFG3_COUNTS = struct.Struct(">H16x4H")  # between a station's name and its channels' names
 MAP_MARK = b"swingwatch: map "  # begins the header frames that carry a signal map, compressed
 MAP_PART_BYTES = 60_000
-LAYOUTS_KEPT = 256  # an area reads its streams in turn, so with fewer than that none would be found
 MAX_MAP_BYTES = 4 << 20  # a row for each of the most phasors that a frame can hold
 
 

@@ -2,13 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from functools import lru_cache
 from itertools import accumulate
 
 from swingwatch.phasor.codec.channels import WORD_BYTES, block_words
-from swingwatch.phasor.codec.configuration import LAYOUTS_KEPT, NAME_BYTES, Station, keep_stations
+from swingwatch.phasor.codec.configuration import NAME_BYTES, Station, keep_stations
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import CHECKSUM_BYTES, HEADER, Kind, checksum, kind_of
+from swingwatch.phasor.codec.kept import kept_for_each_stream
 from swingwatch.phasor.names import folded, some_of
 
 
@@ -45,7 +45,7 @@ class Allotment:
             self.problems[next(iter(wanted))].append(text)
 
 
-@lru_cache(maxsize=LAYOUTS_KEPT)
+@kept_for_each_stream
 def count_missing(stations: tuple[Station, ...], listed: tuple[str | int, ...]) -> int:
     """How many of an area's listed stations are not among these."""
     alike: dict[frozenset[int], set[str | int]] = defaultdict(set)

@@ -3,14 +3,12 @@
 import math
 import re
 from collections import Counter
-from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from swingwatch.phasor.codec.components import Wiring, wire
 from swingwatch.phasor.codec.configuration import (
-    LAYOUTS_KEPT,
     Component,
     Configuration,
     Phasor,
@@ -18,6 +16,7 @@ from swingwatch.phasor.codec.configuration import (
     decode_configuration,
     map_frames,
 )
+from swingwatch.phasor.codec.kept import kept_for_each_stream
 from swingwatch.phasor.codec.trio_names import trios_of
 from swingwatch.phasor.names import folded, numbered
 from swingwatch.phasor.signal_map import (
@@ -122,14 +121,14 @@ def rows_for(signal_map: SignalMap, station: Station, name: str) -> set[int]:
     return {at for names in channels for at in signal_map.matching(*names)}
 
 
-@lru_cache(maxsize=LAYOUTS_KEPT)
+@kept_for_each_stream
 def with_map(configuration: bytes, text: str, former: Former = ()) -> bytes:
     """The configuration's frames, and then what the map says of each of its channels."""
     rows = _rows_of(decode_configuration(configuration), text, former) if text else b""
     return configuration + rows
 
 
-@lru_cache(maxsize=LAYOUTS_KEPT)
+@kept_for_each_stream
 def _rows_of(configuration: Configuration, text: str, former: Former) -> bytes:
     """A few rows that name a station, but none of its channels, go too, so that they are told."""
     stations = mapped_stations(configuration, [signal_map := parse_map(text)], former)

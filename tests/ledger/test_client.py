@@ -11,7 +11,7 @@ from support.ledger import FIRST_END, eventually, live_ledger, refusal
 
 from swingwatch.cluster.local import create_local
 from swingwatch.config import Credentials, NodeContext
-from swingwatch.ledger import keys
+from swingwatch.ledger import client, keys
 from swingwatch.ledger.chain import MAX_APPEND, BrokenChain, Fenced, Unavailable
 from swingwatch.ledger.etcd import Etcd, put
 from swingwatch.ledger.summed import summed_delete
@@ -248,3 +248,18 @@ async def test_a_client_leaves_a_member_that_falls_silent_after_slow_answers(clu
     finally:
         cluster.signal(cluster.names[0], signal.SIGCONT)
     await cluster.voting()
+
+
+async def test_a_coordinator_goes_back_to_the_member_on_its_machine(cluster, monkeypatch):
+    monkeypatch.setattr(client, "NEAREST_EVERY_S", 0.01)
+    monkeypatch.setattr(client, "HEDGE_S", 30)
+    async with cluster.client("coordinator-1") as ledger:
+        machine, members = cluster.context("coordinator-1").node.machine, ledger.etcd.members
+        assert members[ledger.etcd._preferred].machine != machine
+        keeping = asyncio.create_task(ledger.keep_to_the_nearest())
+
+        async def asks_its_own():
+            return members[ledger.etcd._preferred].machine == machine
+
+        await eventually(asks_its_own)
+        keeping.cancel()

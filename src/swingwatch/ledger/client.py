@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import AsyncGenerator, Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 from itertools import islice
 from typing import Self
@@ -27,6 +27,7 @@ from swingwatch.ledger.chain import (
     plan_append,
 )
 from swingwatch.ledger.etcd import (
+    HEDGE_S,
     TIMEOUT_S,
     Etcd,
     Json,
@@ -59,13 +60,14 @@ __all__ = ["MAX_APPEND", "BrokenChain", "Entry", "Fenced", "Head", "Ledger", "Un
 PAGE_RECORDS = 128
 PAGE_SLOTS = 1024
 SLOW_READ_S = 0.25
+NEAREST_EVERY_S = 9.3  # so that it meets each part of a window in turn
 
 Index = list[tuple[Slot, int]]  # each with its record's sequence
 
 
 class Ledger:
     def __init__(self, context: NodeContext) -> None:
-        self._name = context.name
+        self._context, self._name = context, context.name
         self._instance = secrets.token_hex(8)  # a paused process may wake beside its replacement
         self.etcd = Etcd(context)
         self.events = EventLog(self.etcd, context.config.ledger.quota_mib)
@@ -101,6 +103,18 @@ class Ledger:
         finally:
             for each in reads:
                 each.cancel()
+
+    async def keep_to_the_nearest(self) -> None:
+        """Runs until cancelled. A write through a distant member crosses the network once more,
+        and after any slow answer the client would stay with whichever member gave the next."""
+        own, body = self._context.node, read(*HEAD_KEYS)["request_range"]
+        near = [each for each in self.etcd.members if each.machine == own.machine]
+        near += [each for each in self.etcd.members if own.site and each.site == own.site]
+        while near:
+            await asyncio.sleep(NEAREST_EVERY_S)
+            with suppress(Unavailable, BrokenChain):
+                head_in((await self.etcd.ask(near[0], "kv/range", body, Range, HEDGE_S)).kvs)
+                self.etcd.prefer(near[0])
 
     async def claim(self, head: Head, *, timeout_s: float = TIMEOUT_S) -> Head:
         """Raises the epoch if `head` is still the head. Safe to repeat after Unavailable."""

@@ -164,6 +164,10 @@ class Etcd:
         answer = await self._send(member, f"v3/{path}", msgspec.json.encode(body), timeout_s)
         return msgspec.json.decode(answer, type=reply, strict=False)
 
+    def prefer(self, member: Node) -> None:
+        """It is asked first, until another answers sooner."""
+        self._preferred = self.members.index(member)
+
     async def metrics(self, member: Node) -> bytes:
         return await self._send(member, "metrics", b"", TIMEOUT_S)
 

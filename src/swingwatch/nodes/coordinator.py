@@ -97,6 +97,7 @@ class CoordinatorNode:
                     if node.name != context.name:
                         tasks.create_task(keep_linked(context, node, self._peers, PEER_LIMITS))
                 tasks.create_task(self._use_ledger(ledger))
+                tasks.create_task(ledger.keep_to_the_nearest())
                 tasks.create_task(self._report_status())
                 tasks.create_task(self._poller.run())
         finally:

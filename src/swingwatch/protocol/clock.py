@@ -107,6 +107,7 @@ class VotedClock:
         self._peers: dict[str, _Peer] = {}
         # By peer: how far its monotonic clock led this one in its last beat, as that arrived.
         self.leads_s: dict[str, float] = {}
+        self.round_trips_s: dict[str, float] = {}  # the shortest to each peer
         self._step_since_s = self._jumped_at_s = self._early_since_s = inf
         self._alone_since_s = inf
 
@@ -127,6 +128,8 @@ class VotedClock:
             round_trip_s = -self.leads_s[peer] - beat.leads_s.get(own_name, inf)
         if round_trip_s < -MAX_LINK_DELAY_S:  # it has not heard this machine since its boot
             return
+        if round_trip_s > 0:
+            self.round_trips_s[peer] = min(round_trip_s, self.round_trips_s.get(peer, inf))
         confirmed_s = None if beat.time_s is None else beat.time_s - steady_s
         self._peers[peer] = _Peer(steady_s, beat.wall_s - steady_s, confirmed_s, round_trip_s)
 

@@ -202,6 +202,7 @@ class Beat(Message):
     reached_s: float | None = None  # by the samples of more than f areas, and run on since
     steady_s: float | None = None  # its monotonic clock
     leads_s: dict[str, float] = {}  # each peer's last `steady_s` less its own, for the round trip
+    furthest_s: float | None = None  # the longest round trip to a peer, once it knows two
 
 
 class Checkpoint(Message):

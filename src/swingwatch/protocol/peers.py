@@ -13,6 +13,7 @@ GAPS_KEPT = 600  # a minute's beats
 # How long a solve may keep a leader from beating: as a rule, and on a machine that is too busy.
 USUAL_S_AN_AREA, LONGEST_S_AN_AREA = 1.5e-4, 4e-4
 SPARE_S = 1.5 * BEAT_S
+NOTABLY_NEARER_S = 0.005
 
 
 class Checkpoints:
@@ -46,6 +47,7 @@ class Peers:
         self._reach_by_peer: dict[str, tuple[int, float]] = {}
         self.epoch_since_s = self.leader_heard_at_s = self.progress_at_s = -inf
         self.leader_waits_for_ledger = False
+        self._furthest_s: dict[str, float] = {}
         self._heard_at_s: dict[str, float] = {}
         self._back_at_s: dict[str, float] = {}  # when each last proved to have lived on unheard
         self._takeovers_s = deque([-inf, -inf], maxlen=2)
@@ -56,6 +58,7 @@ class Peers:
         self._heard_at_s[peer] = now_s
         if isinstance(message, Beat):
             self._reach_by_peer[peer] = (message.reach, now_s)
+            self._furthest_s[peer] = message.furthest_s or inf
             self._recorded(message.last_window_end, now_s)
         epoch = message.leading_epoch if isinstance(message, Beat) else message.epoch
         if epoch < max(self.epoch, 1):
@@ -104,6 +107,11 @@ class Peers:
         """How many areas each living peer hears."""
         heard = self._reach_by_peer.items()
         return {peer: reach for peer, (reach, at_s) in heard if now_s - at_s < SILENCE_S}
+
+    def has_a_more_central(self, furthest_s: float, now_s: float) -> bool:
+        """Whether a living peer's longest round trip to the others is clearly shorter than that."""
+        living = self.reaches(now_s)
+        return any(self._furthest_s[peer] < furthest_s - NOTABLY_NEARER_S for peer in living)
 
     def spares_a_late_leader(self, now_s: float) -> bool:
         """The lead has lately changed twice, and the leader is linked and reaches the ledger."""

@@ -12,6 +12,7 @@ LEDGER_GRACE_S = 0.25  # for a leader to send its append again, and have it comm
 BACK_OFF_S = 60  # for which a takeover is remembered
 HEALING_S = 60  # after a cut, for which its backlog may fill the links and the leader's time
 SETTLED_S = 10  # for which a coordinator must have heard an area, to count as better placed by it
+CENTRAL_FIRST_S = 0.4  # for the best placed coordinator to read the ledger, and claim the lead
 READS_AN_APPEND = 4  # in time: a slow ledger must answer a read first, and a write takes longer
 HEAD_LASTS_S = 0.5
 SLOW_LEDGER_S = 0.25  # for a read: requests that can wait must then not come before a window's

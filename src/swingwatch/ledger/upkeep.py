@@ -124,8 +124,10 @@ class Upkeep:
                 raise
             self._cannot_seal = False
             # It may have filled up while this waited for the stores.
-            is_full = (await status_of(self._etcd, self._node) or status).is_full
-            is_full = is_full and not await self._disarm_if_roomy()
+            status = await status_of(self._etcd, self._node) or status
+            if is_full := status.is_full:
+                await self._defragment_if_wasteful(status, is_full)  # writes wait for this file too
+                is_full = not await self._disarm_if_roomy()
             if not sealed_bytes:
                 return
             excess_bytes, self._compacted_at = excess_bytes - sealed_bytes, 0

@@ -60,3 +60,47 @@ There is now one mark, and it is strict. A wait for the rig that gives up does n
 | AD18 | 279 | 0 |
 
 The search stopped at three, at one for JE6, or when its time was up. Each old seed stays, as a case that must pass. A strict mark can fail on a processor whose rounding hides its bug. We prefer that to a mark that says nothing.
+
+## Ending whole kinds of chance failure
+
+The next whole run failed too, with a read timeout. `/v1/associations` waits up to 5 s for a process that must first import pandas, and the rig's client gave up after the same 5 s. Nothing had hung. Single cases were not going to end this, so we made the machine worse on purpose, in four ways:
+
+- We stopped each test process and its children at random, for up to 3 s.
+- We ran the tests' clocks two to three times as fast, which makes all work seem that much slower.
+- We delayed a tenth of the jobs of threads by up to 150 ms.
+- We moved the time of day to the edges of the ten-minute periods.
+
+We also noted how much of its limit each wait had used. The cores had four to seven runnable tasks each.
+
+| Kind | What ends it |
+|---|---|
+| A stall runs out every timer of the nodes in the test's own process | Their clocks leave out stalls (`tests/support/stalls.py`), and so do the kernel's stamps on packets. Blocking calls and work still count. |
+| A full collection of garbage goes through all the collected tests | They are frozen after collection. |
+| One test's syncs hold up another's | `.ci/run` keeps the tests' files in memory, where 20 GiB are free. No test could tell whether a sync reached a real disk. |
+| Programs start slowly | One patience of 150 s for all such waits. Starts had taken up to 76 s. |
+| Another connection takes a sensor's port | The ports now come from the reserved range, like all others. |
+
+We expected stalls to break dozens of tests. They broke 1 of 4,233 quick ones before the change, since a stall seldom meets the few milliseconds that matter. Fast clocks found more: a replay before the stores had caught up, a resend after 0.3 s in a count of copies, a backup with one segment where two were needed, and [a fault of the product](bugs/cq1-full-ledger-waits-for-its-leaders-file.md). After the change, 555 slow tests of the ledger, the archive, the gateway and the links passed under stalls.
+
+**The patience within one process stays at 30 s, and at 60 s for the ledger.** The product has many timers of a minute, and some tests show only by that patience that nothing waits for one.
+
+### Checks that were replaced
+
+| Test | Before | Now |
+|---|---|---|
+| Each test with an event loop | Limits in real time | The same limits, less the time for which no thread of the process ran. A call into C that keeps the interpreter's lock counts as 25 ms at most. |
+| Each request of the gateway's rig | 5 s of silence, and 90 s for three routes | Still 5 s for `get` from a gateway that has lost the ledger. Otherwise 30 s, and 150 s for the four routes that wait for another process. |
+| Waits for a program to start, restart or take new settings, and `wait_until` | 5 to 120 s | 150 s. The waits for a quorum, for a centre's takeover and for a revision keep their limits. |
+| `Utility.versions` | One `status` | The first `status` that every node answers |
+| `test_a_gateway_shows_no_record_that_only_one_centre_and_the_witness_have` | Two of the keeper's four reasons to restart a paused member were put off | The member is excused from all four |
+| `archive/test_long_links.py` | A batch is sent again after 0.3 s | After 5 s, as in the product |
+
+### What a stall can still break
+
+A real cluster that is stopped for 0.5 to 2.5 s does miss a deadline. With such a stall every 20 s, 2 of 107 tests of real programs failed for that reason, and with shorter ones the short drill did. They check that no area is silent, or that each window has a word within 4 s. That limit is their subject, so it stands. All 85 tests of whole clusters that ran on overloaded cores without stalls passed.
+
+One audit of a cluster that had just started failed at once, with "no two members give the same answer". `Etcd.agreed` does not ask a member again that has refused. That cause was read from the code, and not confirmed. The test now waits for the first estimates.
+
+### The length of a run
+
+Slow tests were dealt out by count. Those that share no cluster now go to the next worker that is free, and those that only compute run first, on three quarters of the cores. Those took 2,600 s in all on busy cores, which is 2 minutes on 24 workers and over 4 on 10. No whole run was timed.

@@ -87,9 +87,15 @@ class Utility(Site):
         return {each["kind"] for each in self.get("alarms")["alarms"] if not each.get("ended_at")}
 
     def versions(self):
-        said = self.must("status", "--dir", self.root / "bundles" / "operator", "--json")
-        nodes = json.loads(said.splitlines()[-1])["nodes"]
-        return {(node["machine"], node["settings_version"]) for node in nodes}
+        """From the first status for which every node answers in time."""
+
+        def told():
+            said = self.must("status", "--dir", self.root / "bundles" / "operator", "--json")
+            nodes = json.loads(said.splitlines()[-1])["nodes"]
+            found = {(node["machine"], node["settings_version"]) for node in nodes}
+            return all(version is not None for _, version in found) and found
+
+        return patiently(told)
 
     def table(self, area, from_s, to_s):
         span = "--from", from_s, "--to", to_s, "--out", (path := self.folder / "replay.csv")
@@ -174,7 +180,7 @@ def test_certificates_are_renewed_and_a_key_is_replaced_with_no_restart(utility)
         assert utility.change("--renew") == set()
         time.sleep(max(0, issued_s + lasts_s + 5 - time.time()))
         utility.install("operator")
-        assert utility.wait(20) is None  # it connects to each service afresh
+        assert utility.wait() is None  # it connects to each service afresh
     assert utility.change("--rekey area-0") == set()
     assert utility.change("--rekey operator") == {f"ledger-{number}" for number in range(3)}
     assert "does not answer" in utility.wait(0)

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager, suppress
 
 import psutil
 from msgspec.structs import replace
-from support.waiting import wait_until
+from support.waiting import PROGRAM_PATIENCE_S, wait_until
 
 from swingwatch.cli import ledger as command
 from swingwatch.cluster.certificates import certify_all
@@ -57,9 +57,9 @@ def after_loss(head):
     return replace(head, lost_after=head.last_window_end)
 
 
-async def eventually(condition):
+async def eventually(condition, timeout_s=PATIENCE_S):
     """Waits until the async `condition` gives something true, and returns that."""
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(timeout_s):
         while not (result := await condition()):
             await asyncio.sleep(0.05)
     return result
@@ -113,7 +113,7 @@ class LiveLedger:
     async def leader(self):
         return await eventually(lambda: leading_member(self.context("operator")))
 
-    async def voting(self, *names):
+    async def voting(self, *names, timeout_s=PATIENCE_S):
         """Waits until each of them (by default, every member) has passed the gate and answers."""
         async with self.client("operator") as ledger:
 
@@ -124,7 +124,7 @@ class LiveLedger:
                 return is_running and await has_quorum(ledger.etcd, self.config.named(name))
 
             for name in names or self.names:
-                await eventually(lambda name=name: votes(name))
+                await eventually(lambda name=name: votes(name), timeout_s)
 
     async def _keep(self, name):
         async with self.client(name) as ledger:
@@ -138,9 +138,10 @@ async def live_ledger(root, config=None):
     if config is None:
         config = load_config(root) if (root / "cluster.json").exists() else create_local(root, 4, 1)
     cluster = LiveLedger(root, config)
+    is_new = not any(cluster.context(name).data_dir.exists() for name in cluster.names)
     cluster.start(*cluster.names)
     try:
-        await cluster.voting()
+        await cluster.voting(timeout_s=PROGRAM_PATIENCE_S if is_new else PATIENCE_S)
         yield cluster
     finally:
         await cluster.stop(*cluster._tasks)

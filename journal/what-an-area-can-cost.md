@@ -15,7 +15,7 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 
 | What an area sends | Bound | Who pays |
 |---|---|---|
-| Connections and handshakes, at any port | They wait in line, and take about half of the node's time at most. The machines that dial take turns. | The machine that dials |
+| Connections and handshakes, at any port | They wait in line, and take about half of the node's time at most. The machines that dial take turns. Services have a line of their own, which takes turns with the areas' line. | The machine that dials |
 | Bytes to a coordinator | 64 KiB in a message and in a second. A message counts as 256 bytes more. | Its link is dropped for 5 s. |
 | Bytes to a store | 4 MiB in a message, and `area_bytes_per_s`. All heavy senders share 64 MB/s. | Likewise, or its link waits. |
 | Requests to a store | 100 a second. Four claims or names count as one more. | Its link is dropped for 5 s. |
@@ -85,6 +85,7 @@ A tenth of the areas may lie. Each release put limits on the fields that had cau
 | Job | Processor time | Share |
 |---|---|---|
 | A store compares the halves of a pair. | 10 s | 2 ms in a second for each half, and 0.2 s for all. The halves take turns. |
+| A store looks whether a standby's batch has frames. | It unpacks at most 128 KiB itself, and decodes nothing. A larger batch goes to the worker. | It counts towards the row above. |
 | A store fills in echoes before it trims a slot. | 600 s | For each half and slot |
 | A half compares its batches with the other's. | It waits 3 s, and 1 s for each MB of its own. The job may then go on for 30 s. | One worker. What is not compared in time is stored twice. |
 | A gateway reads waveforms, a shape or a report's samples. | 20 s, and 4 s for each second. That is 0.2 s and 4 ms a PMU if `pmus` is given. | Three areas at once. Those that have cost least go first. |

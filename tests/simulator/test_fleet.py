@@ -54,11 +54,11 @@ def test_a_span_of_frames_can_begin_and_end_between_two_samples(simulation):
 
 
 def test_large_areas_need_more_cores():
-    areas = lay_out(4, "127.0.0", 1).with_role("area")
-    assert cores_needed(areas) == 1
+    areas = (config := lay_out(4, "127.0.0", 1)).with_role("area")
+    assert cores_needed(config, areas) == 1
     for area in areas:
         area.pmus = 1250
-    assert cores_needed(areas) == 2
+    assert cores_needed(config, areas) == 2
 
 
 @pytest.mark.parametrize("kind", [Kind.CFG2, Kind.CFG3])

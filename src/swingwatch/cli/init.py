@@ -121,7 +121,7 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     for cost in cost_of_losing_a_site(config):
         print(cost)
     print("Never resume a ledger member from a snapshot of its memory: that can lose records.")
-    cores = {m: cores_needed(n for n in config.nodes if n.machine == m) for m in machines}
+    cores = {m: cores_needed(config, (n for n in config.nodes if n.machine == m)) for m in machines}
     needs = ", ".join(f"{machine} {count}" for machine, count in cores.items())
     print(f"Cores that each machine needs in a ringdown: {needs}.")
     print(*site_needs(config), sep="\n")

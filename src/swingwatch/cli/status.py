@@ -97,7 +97,8 @@ def run(options: argparse.Namespace) -> None:
         print(_table(nodes), *asyncio.run(_health(context, options.wait is not None)), sep="\n")
     else:
         print(_own_nodes(context, nodes))
-    if warning := shortage(context.config.named(node.name) for node in nodes if node.pid):
+    running = (context.config.named(node.name) for node in nodes if node.pid)
+    if warning := shortage(context.config, running):
         log.warning("%s", warning)
 
 

@@ -44,7 +44,7 @@ def claim_folder(root: Path, supervisor: str = "supervisor") -> None:
 def check_machine(root: Path, config: ClusterConfig, nodes: Sequence[Node]) -> ExitStack:
     """Until the result is closed, no port of a node that is down can be lent to a connection."""
     allow_descriptors(config)
-    if warning := shortage(nodes):
+    if warning := shortage(config, nodes):
         log.warning("%s", warning)
     give_up_s = time.monotonic() + DYING_S
     for node in nodes:

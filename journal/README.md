@@ -229,6 +229,7 @@ The leader and the stores:
 - [Waiting, relays and the number of rounds](stragglers.md)
 - [Where one leader stops](four-thousand-areas.md)
 - [More areas than the stores have time for](crowded-stores.md)
+- [Three stores under a thousand pairs](stores-under-a-thousand-pairs.md)
 - [The speed of repair, replay and shipping](stores-speed.md)
 
 | No longer the design | What happened |

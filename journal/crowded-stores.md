@@ -19,7 +19,7 @@ A store accepted every waiting connection at once, and then did the costly first
 | Let the services' addresses go first | Areas often share those machines. Not built. |
 | **A line, and clients that keep their place** | Chosen. |
 
-A store takes handshakes in the order of their coming, for at most half of its time, and skips those whose client has left. A client that has reached a store waits for up to 60 s. It still notices a dead machine within 3 s, by TCP's probes. A keeper keeps its question open while it looks at the other keepers.
+A store takes handshakes in the order of their coming, for at most half of its time, and skips those whose client has left. A client that has reached a store waits for up to 60 s. It still notices a dead machine within 3 s, by TCP's probes. A keeper keeps its question open while it looks at the other keepers. Services [later got a line of their own](stores-under-a-thousand-pairs.md).
 
 ## Measured
 

@@ -45,10 +45,10 @@ def test_arrays_are_counted_and_views_are_not():
 @pytest.mark.parametrize(
     ("scenario", "counting", "most", "most_in_front"),
     [
-        ("hostile", counting_arrays, 2300, 240),
-        ("quiet", counting_arrays, 680, 130),
-        ("hostile", counting_calls, 5800, 1730),
-        ("quiet", counting_calls, 2450, 1300),
+        ("hostile", counting_arrays, 1900, 190),
+        ("quiet", counting_arrays, 540, 100),
+        ("hostile", counting_calls, 5700, 1620),
+        ("quiet", counting_calls, 2280, 1170),
     ],
 )
 async def test_a_window_makes_few_arrays_and_calls(

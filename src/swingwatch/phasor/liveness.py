@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from operator import truediv
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -98,10 +99,8 @@ def find_dead(
     `highest_kv` gives the highest voltage in the area or file, and is seldom called.
     """
     lows, highs, _ = (figures := ranges(kv)).tolist()
-    is_high = min([*lows, MOST_KV]) > ratings.surely_live_kv
-    if is_high and all(
-        high < STEADY * min(low, MOST_KV) for low, high in zip(lows, highs, strict=True)
-    ):
+    is_high = ratings.surely_live_kv < min([*lows, MOST_KV]) and max([*highs, 0]) < MOST_KV
+    if is_high and max(map(truediv, highs, lows), default=1) < STEADY:
         return None
     lows, highs = figures[0].clip(0, MOST_KV), np.maximum(figures[1], 0)
     is_suspect = (lows < RATED_SHARE * ratings.rated_kv) | (lows < LIVE_SHARE * ratings.level_kv)

@@ -2,15 +2,12 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
-from itertools import count, repeat
-from operator import mul, sub
 from statistics import median
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from swingwatch.phasor.codec.data import CLOCK_CODE, TIME_QUALITY_AT, Layout, layout_of
+from swingwatch.phasor.codec.data import CLOCK_CODE, TIME_QUALITY_AT, layout_of
 from swingwatch.phasor.frequency import SNAP_TOLERANCE
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE, status_faults
@@ -51,16 +48,23 @@ class DeliveryMeter:
         layout = layout_of(run.configuration)
         if run.quarantined or (rate := layout.configuration.rate) < 1:
             return
+        clocks = run.frames[TIME_QUALITY_AT :: layout.frame_bytes]
+        shares = [1.0] * len(clocks)
+        if layout.raised_bits(run.frames):
+            shares = (status_faults(layout.heeded_status(run.frames)) == 0).mean(0).tolist()
         counted, good = self._counted, self._good
-        for first, end, share in _stretches(run, layout):
-            for second in range(first // rate, (end - 1) // rate + 1):
-                start, stop = max(first - second * rate, 0), min(end - second * rate, rate)
-                if second not in counted:
-                    self._front = second + start / rate, run.arrival_s
-                new = (1 << stop) - (1 << start) & ~counted[second]
-                if share is not None:
-                    good[second] += share * new.bit_count() / rate
-                    counted[second] |= new
+        for time_s, share, clock in zip(run.times_s, shares, clocks, strict=True):
+            index = int(place := time_s * rate + 0.5)
+            second, instant = index // rate, 1 << index % rate
+            if second not in counted:
+                self._front = time_s, run.arrival_s
+            if (
+                not counted[second] & instant
+                and -SNAP_TOLERANCE <= place - index - 0.5 <= SNAP_TOLERANCE
+                and clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE
+            ):
+                good[second] += share / rate
+                counted[second] |= instant
         self._newest_s, self.arrival_s = run.times_s[-1], run.arrival_s
         self._first_second = min(self._first_second, int(run.times_s[0]) + 1)
         self._ages_s[int(self._newest_s)] = self.arrival_s - self._newest_s
@@ -83,20 +87,3 @@ class DeliveryMeter:
         shares = [min(self._good.get(second, 0), 1) for second in seconds] or [1]
         latency_ms = None if is_stalled else round(1000 * min(max(median(ages_s), -1e4), 1e4))
         return Delivery(self._name, latency_ms, round(100 * sum(shares) / len(shares), 1))
-
-
-def _stretches(run: RawRun, layout: Layout) -> Iterator[tuple[int, int, float | None]]:
-    """The first instant and the end of each stretch of like frames, with the share of their
-    stations that are good. That is None if their time is not."""
-    places = [*map(mul, run.times_s, repeat(layout.configuration.rate))]
-    clocks = run.frames[TIME_QUALITY_AT :: layout.frame_bytes]
-    shares, first = [1.0] * len(clocks), int(places[0] + 0.5)
-    if layout.raised_bits(run.frames):
-        shares = (status_faults(layout.heeded_status(run.frames)) == 0).mean(0).tolist()
-    is_even = max(map(abs, map(sub, places, count(first)))) <= SNAP_TOLERANCE
-    length = len(places) if is_even and len({*clocks}) == len({*shares}) == 1 else 1
-    for place, share, clock in zip(places[::length], shares, clocks, strict=False):
-        index = int(place + 0.5)
-        is_timed = abs(place - index) <= SNAP_TOLERANCE
-        is_timed &= clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE
-        yield index, index + length, share if is_timed else None

@@ -208,6 +208,7 @@ The whole system, the newest first:
 
 An area:
 
+- [An area's close, and areas of many streams](area-close.md)
 - [An area's window](area-window.md)
 - [What a ringing area's fit costs](fit-cost.md)
 - [What a live area costs](live-area-cost.md)

@@ -86,7 +86,7 @@ class Replay:
         end, self._stage = latest_end(self._now_s + 2 * EARLY_S), STAGES[0]
         for area in range(self._areas):
             halves = {area: self._crowd.closed(area, end)}
-            if self._has_standbys:
+            if self._has_standbys and end > START_S:  # one that began first would be the speaker
                 halves[~area] = self._crowd.resting(halves[area])
             for half, said in halves.items():
                 at_s = end + self._crowd.lag_s() + RESTING_PHASE_S * said.is_resting

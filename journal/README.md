@@ -171,6 +171,7 @@ What is still missed, and how that is measured:
 - [Who leads, and when a standby takes over](failover.md)
 - [When a window is solved again](revisions.md)
 - [A standby for each area](standby.md)
+- [Who waits for whom, in three sites with standbys](who-waits-for-whom.md)
 - [Answering when machines are too slow](overload.md)
 - [Whose clock closes a window](cluster-time.md). The next two pages changed how a time is followed and confirmed.
 - [One follower of the time, with two bounds](time-follower.md). Its ways to confirm a time without samples were deleted.

@@ -6,6 +6,7 @@
 
 We saw that order of events in the one late run whose logs we read. Its two cores were probably saturated too. In the protocol's simulation, the needless takeover alone made a record 2 s old, and none late. So the cause is only partly traced.
 
-**A possible fix.** A coordinator that finds that others have recorded without it could give their leader a second of silence, in place of 0.35 s, for the next half minute. That delays a real takeover in that time, and was not built.
+**Fix.** For a minute, a follower that was cut off gives the leader a second for each window, and then goes by the ledger. [Two more causes](../who-waits-for-whom.md#the-lead-after-a-cut) of the lead going back and forth (NJ2) were ended with it.
+In twelve simulated cuts, no heal changed the lead and no promise was broken. The run on a narrow real link was not repeated, and etcd's repeats still keep no pace.
 
-**Test.** `test_a_coordinator_that_is_just_back_leaves_the_lead_to_one_that_works` shows the takeover, and not the lateness.
+**Tests.** `tests/protocol/test_after_a_cut.py`, and the last episode of each plan of `bench simulation`.

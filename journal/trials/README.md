@@ -11,4 +11,6 @@ Each patch was made on the code shortly before this page. Delete it once it is a
 | [`shorter-path.patch`](shorter-path.patch) | Sends votes before swings, or detects on the draft. | It [gains nothing, or tells swings later](../shorter-path.md#why-each-lost). |
 | [`study-leaps.patch`](study-leaps.patch) | A calm area of a study looks at one window in five. That saves a third of the time in a calm archive. | It [calls windows quiet that nothing looked at](../study.md#skipping-calm-spans), and still misses the goal. |
 
+[`three-sites.patch`](three-sites.patch) is no trial. It has the scripts that [timed three sites on one machine](../who-waits-for-whom.md).
+
 [`first-version-as-python`](first-version-as-python) is no trial. It lets [the comparison of releases](../../docs/releases.md) score the first version.

@@ -87,3 +87,13 @@ def test_a_report_that_is_offered_again_has_no_other_pairs_reports_read(monkeypa
     leader.machine.from_area(~0, HandedOver([(end, False, report)]), leader.steady_s)
     wait(cluster, 0.3)
     assert len(rows) == 2
+
+
+def test_the_leader_that_a_cut_has_made_may_be_slow_too():
+    cluster = warmed_up(seed=1)
+    cluster.kill(cluster.leader(), noticed=False)
+    wait(cluster, 4)
+    leader, epoch = cluster.leader().name, cluster.ledger.head.epoch
+    cluster.network.lags_s |= {(area.name, leader): 0.6 for area in cluster.areas.values()}
+    wait(cluster, 10)
+    assert cluster.ledger.head.epoch == epoch

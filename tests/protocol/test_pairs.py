@@ -418,3 +418,22 @@ def test_a_second_opinion_on_a_healthy_swing_causes_no_revision(
     assert [len(each) for each in notices(cluster, since_s).values()][:4] == [is_listed] * 4
     assert any(record.version > 1 for _, record in records(cluster, since_s)) == is_listed
     assert (cluster.areas[~4].machine._owed.since() or inf) > since_s + 2
+
+
+@pytest.mark.parametrize(
+    ("spoken", "other", "is_listed"),
+    [
+        ({"kind": "poorly_damped"}, {"kind": "sustained", "mhz": 47}, False),
+        ({"kind": "poorly_damped"}, {"kind": "sustained", "mhz": 55}, True),
+        ({"kind": "oscillating"}, {"kind": "sustained"}, True),
+        ({"kind": "sustained"}, {"kind": "growing"}, True),
+        ({"kind": "sustained", "hz": 0.5}, {"kind": "sustained"}, True),
+    ],
+)
+def test_a_second_opinion_on_a_warning_revises_if_it_is_clearly_worse(spoken, other, is_listed):
+    cluster = settled()
+    usual, own = cluster.respondent, {4: swinging(**spoken), ~4: swinging(**other)}
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
+    cluster.respondent = lambda half, end: own.get(half) or usual(half, end)
+    wait(cluster, 6)
+    assert any(record.version > 1 for _, record in records(cluster, since_s)) == is_listed

@@ -11,7 +11,7 @@ from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.config.halves import area_of, is_standby, standbys_in
 from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.estimator.model import HZ, OSCILLATING, are_told
+from swingwatch.estimator.model import GROWING, HZ, NOISE_SIZES, OSCILLATING, Swings, are_told
 from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size, has_swing
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.timing import REVISABLE_S
@@ -25,6 +25,7 @@ NOTICES_A_STEP = 100
 REPORTS_A_NOTICE = 100  # reading that many takes about as long
 THINNED_AT_ONCE = 8
 NOTABLY_LARGER = 1.1  # a swing at one half of a pair, than at the half whose report stood
+BY_CHANCE = 1.25  # the like for a warning's share of a swing, which a network judges
 
 # A half, and whether this is the report that closed the window. Late samples can give a second.
 Sender = tuple[int, bool]
@@ -109,8 +110,8 @@ class Heard:
         """Those reports that add nothing to the one that speaks for their pair, with that one.
 
         Two halves see the same swings, but never at quite the same figures. Each has also learnt
-        its own ambient level, so they often differ on which healthy swings stand out. Those add
-        nothing if the half that speaks had every sample, unless the record has no swing at all.
+        its own ambient level, so they often differ by chance. That adds nothing if the half that
+        speaks had every sample, unless the record has no swing at all.
         """
         reports = self._reports.get(record.window.end, {})
         of_pairs = [s for s in senders if s in reports and _is_of_a_pair(s, reports)]
@@ -127,7 +128,7 @@ class Heard:
         had_all = np.array([s[0] != v[0] and v[0] not in short for s, v in others.items()])
         had_all &= bool(record.notices)
         had_all &= estimates.valid[1::2] & (estimates.unwatched[1::2] <= estimates.unwatched[::2])
-        swings["hz"][had_all[:, None] & (swings["kind"] == OSCILLATING)] = 0
+        swings[had_all] = _beyond_chance(swings[had_all], spoken[had_all])
         return dict(compress(others.items(), are_told(swings, spoken, NOTABLY_LARGER)))
 
     def may_confirm(self, record: Record) -> bool:
@@ -163,6 +164,23 @@ class Heard:
         areas = {*record.contributing, *record.silent, *(each.area for each in record.excluded)}
         reports = self._reports.get(record.window.end, {})
         return {sender: own for sender, own in reports.items() if area_of(sender[0]) in areas}
+
+
+def _beyond_chance(swings: Swings, spoken: Swings) -> Swings:
+    """What is left to tell of a second opinion on the same samples, for [pair, slot].
+
+    Its healthy swings go. Beside a warning of about its size, a steady one may have another kind.
+    """
+    left, warns = swings.copy(), (spoken["kind"] != OSCILLATING) & (spoken["hz"] > 0)
+    left["hz"][swings["kind"] == OSCILLATING] = 0
+    is_lesser = (swings["kind"] < GROWING) & warns.any(1, keepdims=True)
+    for size in NOISE_SIZES:
+        largest = np.fmax.reduce(spoken[size] * warns, axis=1, keepdims=True)
+        is_lesser &= ~(swings[size] > BY_CHANCE * largest)
+    left["kind"][is_lesser] = OSCILLATING
+    for size in NOISE_SIZES:
+        left[size][is_lesser] *= NOTABLY_LARGER / BY_CHANCE
+    return left
 
 
 def _is_of_a_pair(sender: Sender, reports: Mapping[Sender, bytes]) -> bool:

@@ -97,8 +97,9 @@ class Peers:
         return now_s - self._back_at_s.get(self.leader, -inf) < HEALING_S
 
     def is_healing(self, now_s: float) -> bool:
-        """After any cut, the leader has new links and late reports to take in."""
-        return now_s - max(self._back_at_s.values(), default=-inf) < HEALING_S
+        """After a cut or a takeover, the leader has links that end or begin, and late reports."""
+        taken_over_at_s = self._takeovers_s[1] if self._takeovers_s[0] > -inf else -inf
+        return now_s - max([taken_over_at_s, *self._back_at_s.values()]) < HEALING_S
 
     def back_at_s(self) -> float:
         return self._back_at_s.get(self.leader, -inf)

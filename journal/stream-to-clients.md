@@ -20,7 +20,35 @@ The first guess was that each request read the tokens' files. They are cached, a
 
 ## A crowd that resumes
 
-After a cut, the clients [stayed behind for minutes](bugs/nx1-crowd-stays-behind.md). `bench crowd` repeats that on one machine.
+After a cut, the clients [stayed behind for minutes](bugs/nx1-crowd-stays-behind.md). On separate machines, they were current 123 s after the heal.
+`bench crowd` repeats that on one machine, with one core for the gateway and two for the clients. They come back with new handshakes and gzip, at four positions.
+
+**The limit.** A handshake takes 1.9 ms of the gateway's core here, and a write of one packed record about 27 µs. So 1,000 clients that lack 36 records need 2.9 s, and 4.6 s if they lack 100, as they do when most windows are revised.
+Their 36 records are also about 400 MB, which takes 3.2 s at 1 Gbit/s.
+
+| One run each, on a busy machine | Before | After | The limit |
+|---|---|---|---|
+| 36 records: all are current after | 7.0 s | 5.5 s | 2.9 s |
+| The gateway's processor time | 5.7 s | 4.1 s | 2.9 s |
+| 100 records: half are current after | 12.6 s | 6.6 s | |
+| All are current after | 13.0 s | 10.4 s | 4.6 s |
+| The gateway's processor time | 12.3 s | 5.8 s | 4.6 s |
+| 36 records, over a link of 500 Mbit/s | | 8.3 s | 6.4 s |
+
+With 100 records, the clients' own two cores set the time, since they unpack 2 GB. The old design did fairly well with 36 records, because a small cache held 64 packed ones. Beyond that, each client had every record packed anew.
+
+| Change | What it gains |
+|---|---|
+| Each record is decoded, packed and framed once for each kind of client. | Most of the processor time above. |
+| The client that lacks least goes first. | Half of the clients are current well before the last. Before, all finished together. |
+| A client whose link is full catches up, where it used to be dropped. | A gateway's own backlog from the ledger costs no handshakes. A test shows that, and it was not timed. |
+| A turn of the loop starts four handshakes, and not eight. | While 1,500 connect, a client that stayed waits up to 51 and 75 ms for a record, where it waited 80 and 124 ms. With two it was 36 and 49 ms, but a crowd would then crawl while the turns are slow. |
+| A turn opens 32 streams at most. | Requests on connections that are already open made turns last seconds, in a gateway that had 15% of a core. A client that stayed fell 15 s behind, and now stays current. |
+
+We first opened only 8 streams in a turn. A quarter of the clients then still had no answer when half were current, and real ones would have come back with new handshakes.
+
+**What is left.** The handshakes are two thirds of the limit. That is this machine's OpenSSL, which is set to prefer P-384: with X25519 a handshake took 0.3 ms.
+On a link that the backlog fills, packets are lost, and a client that stayed got a record up to 0.7 s late. It was 0.85 s before.
 
 ## Fewer bytes
 
@@ -38,3 +66,23 @@ Leaving `shape` and the lists of areas out saves more, and `?brief=true` does th
 ## What stands in the way
 
 A gateway writes to its clients in turn, on one core, at 60 to 90 µs each with TLS. With 3,334 clients a gateway, the last had the record 313 ms after the ledger. More gateways divide that.
+
+We then tried to halve it. These are the medians of seven alternating rounds, in which 10 kB went to each of 1,000 connections with TLS on loopback, from a cold cache.
+
+| Design | Time |
+|---|---|
+| **The event loop's own TLS** | 31 ms |
+| Our own TLS sessions, straight to the sockets | 27 ms |
+| The same, from two threads | 24 ms |
+
+Neither is worth a second TLS layer under the HTTP server. In a profile, the kernel's sending and OpenSSL each take a third of the time, and Python the rest.
+What was kept is small. The clients are passed over once, the record is framed once and not each millisecond, and the check for revoked tokens goes by token. In three alternating runs of `bench crowd --missed 4`, with 1,000 areas' records:
+
+| | b56f6088 | Before | After |
+|---|---|---|---|
+| Writing a record to 1,000 clients, ms | 37, 42, 36 | 46, 28, 41 | 39, 28, 33 |
+| From the append's start to the first client, ms | 11, 10, 10 | 12, 9, 11 | 8, 8, 8 |
+| The gateway's cores | 0.053, 0.047, 0.055 | 0.058, 0.045, 0.056 | 0.046, 0.039, 0.045 |
+
+So the processor time fell by a sixth, and the delay's change is within the noise. These changes were not timed apart. A busy thread mattered far more: see [NJ20](bugs/nj20-a-busy-thread-stalls-the-stream.md).
+On separate machines, with 1,000 areas, the writes were about two fifths of a gateway's processor time apart from handshakes. The alarms and the garbage collector took about 7% each, and both run after the record has gone. The collector's full passes now get at most 1% of a core.

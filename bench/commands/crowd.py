@@ -156,7 +156,7 @@ def _listen(crowd: Crowd, host: str, clients: int) -> Heard:
     return heard
 
 
-class _Client(asyncio.Protocol):
+class _Client:
     """It reads only the names and ids of the events, and checks that none is left out."""
 
     def __init__(self, crowd: Crowd, heard: Heard) -> None:
@@ -164,36 +164,38 @@ class _Client(asyncio.Protocol):
         self._sequence = random.randrange(POSITIONS)
 
     async def run(self, host: str, tls: ssl.SSLContext) -> None:
-        crowd, loop = self._crowd, asyncio.get_running_loop()
+        crowd = self._crowd
         while True:
-            self._ended, self._text, self._has_headers = loop.create_future(), b"", False
             self._heard.connections.append(time.time())
-            with suppress(OSError):
+            with suppress(OSError, EOFError):
                 async with asyncio.timeout(SILENCE_S):
-                    link, _ = await loop.create_connection(
-                        lambda: self, host, crowd.port, ssl=tls, local_addr=(crowd.source, 0)
+                    reader, writer = await asyncio.open_connection(
+                        host, crowd.port, ssl=tls, local_addr=(crowd.source, 0)
                     )
-                link.write(
+                writer.write(
                     f"GET /v1/stream?after={self._sequence} HTTP/1.0\r\nAccept-Encoding: gzip\r\n"
                     f"Authorization: Bearer {crowd.token}\r\n\r\n".encode()
                 )
-                await self._ended
+                try:
+                    await self._read(reader)
+                finally:
+                    writer.transport.abort()
             await asyncio.sleep(RECONNECT_S)
 
-    def connection_lost(self, error: Exception | None) -> None:
-        if not self._ended.done():
-            self._ended.set_result(None)
+    async def _read(self, reader: asyncio.StreamReader) -> None:
+        async with asyncio.timeout(SILENCE_S) as silence:
+            headers, text = await reader.readuntil(b"\r\n\r\n"), b""
+            unpack = zlib.decompressobj(31).decompress if b"gzip" in headers else bytes
+            while received := await reader.read(1 << 20):
+                silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
+                *events, text = (text + unpack(received)).split(b"\n\n")
+                for found in filter(None, map(HEAD.match, events)):
+                    self._note(int(found[2]), is_current=found[1] == b"record")
 
-    def data_received(self, received: bytes) -> None:
-        if not self._has_headers:
-            headers, _, received = received.partition(b"\r\n\r\n")
-            self._has_headers = True
-            self._unpack = zlib.decompressobj(31).decompress if b"gzip" in headers else bytes
-        *events, self._text = (self._text + self._unpack(received)).split(b"\n\n")
-        for found in filter(None, map(HEAD.match, events)):
-            self._sequence += 1
-            assert int(found[2]) == self._sequence
-            if found[1] == b"record":
-                self._heard.times_s[self._sequence].append(time.time())
-                self._heard.current_s.extend([] if self._is_current else [time.time()])
-                self._is_current = True
+    def _note(self, sequence: int, *, is_current: bool) -> None:
+        assert sequence == self._sequence + 1
+        self._sequence = sequence
+        if is_current:
+            self._heard.times_s[sequence].append(now_s := time.time())
+            self._heard.current_s.extend([] if self._is_current else [now_s])
+            self._is_current = True

@@ -10,6 +10,9 @@ from functools import cache, lru_cache
 from typing import NamedTuple
 
 MOST_SUBSCRIBERS = 4096
+# Streams, in one turn of the event loop. That is more than catch up, as a client that has had no
+# answer for 5 s comes back with a new handshake.
+OPENED_AT_ONCE = 32
 MOST_UNSENT_BYTES = 256 << 10  # for one client
 MOST_UNSENT_BYTES_IN_ALL = 128 << 20  # above one write of 1,000 areas' records for each client
 NOT_PLACED = -1  # in place of a sequence, until the gateway knows where a new client begins
@@ -58,6 +61,7 @@ class Subscribers:
     def __init__(self) -> None:
         self.all: dict[Subscriber, None] = {}  # in order of arrival
         self.untimed: dict[Subscriber, None] = {}  # these connected while the time was not known
+        self.opening = asyncio.Semaphore(OPENED_AT_ONCE)
         self.dropped = 0
         self.last_fan_out_s = 0.0
 

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import sys
+import time
 
 from swingwatch.archive.client import Archive
 from swingwatch.arrays import STEP_S
@@ -16,6 +17,7 @@ from swingwatch.ledger.client import Ledger
 # Each write with TLS lets another thread run, and waits this long to get the interpreter back. At
 # the default of 5 ms, a record to 1,000 clients waits until a busy thread has finished.
 SWITCH_INTERVAL_S = 0.0001
+COLLECTING_SHARE = 0.01  # of a core, at most. A crowd's connections make each pass longer
 
 
 async def run(context: NodeContext) -> None:
@@ -37,4 +39,6 @@ async def _collect_between_records(clock: ClusterClock) -> None:
     while True:
         await asyncio.sleep(STEP_S + (HEARTBEAT_PHASE_S - clock.now_s()) % STEP_S)
         if gc.get_count()[2] > old:
+            started_s = time.thread_time()
             gc.collect()
+            await asyncio.sleep((time.thread_time() - started_s) / COLLECTING_SHARE)

@@ -20,6 +20,17 @@ def words_of(events, end):
     return [each.name for each in words if json.loads(each.data)["window"]["end"] == end]
 
 
+class Turns:
+    """Of the event loop."""
+
+    now = 0
+
+    async def count(self):
+        while True:
+            self.now += 1
+            await asyncio.sleep(0)
+
+
 def before_each_slice(monkeypatch, note):
     write = stream._write_slice
     monkeypatch.setattr(stream, "_write_slice", lambda *given: note(given[1]) or write(*given))
@@ -76,26 +87,39 @@ async def test_rg2_so_is_one_that_is_let_in_just_after_the_window_has_ended(rig)
 
 
 async def test_rg2_one_turn_of_the_loop_catches_up_only_a_few_clients(rig, monkeypatch):
-    turn, served = 0, []
-
-    async def count_turns():
-        nonlocal turn
-        while True:
-            turn += 1
-            await asyncio.sleep(0)
-
-    before_each_slice(monkeypatch, lambda client: served.append((turn, client)))
+    turns, served = Turns(), []
+    before_each_slice(monkeypatch, lambda client: served.append((turns.now, client)))
     rig.publish(count=20)
     rig.links[0].cut = True  # so that they all begin together
     await rig.start(0)
     async with AsyncExitStack() as exits:
-        exits.callback(asyncio.create_task(count_turns()).cancel)
+        exits.callback(asyncio.create_task(turns.count()).cancel)
         streams = (collected(read_stream(rig.session, rig.urls[0], 0)) for _ in range(20))
         clients = [await exits.enter_async_context(each) for each in streams]
         await until(lambda: len(rig.gateways[0].feed.subscribers.all) == 20)
         rig.links[0].cut = False
         await until(lambda: all(any(each.id == 20 for each in events) for events in clients))
     assert max(Counter(turn for turn, _ in served).values()) <= 4
+
+
+async def test_nx1_requests_that_come_together_are_opened_a_few_in_each_turn(rig, monkeypatch):
+    """Their connections are open already, as a proxy's are, so no handshakes space them out."""
+    turns, opened = Turns(), []
+    monkeypatch.setattr(stream, "_takes_gzip", lambda _: bool(opened.append(turns.now)))
+    await rig.start(0)
+    async with AsyncExitStack() as exits:
+        writers = []
+        for _ in range(100):
+            reader, writer = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
+            exits.callback(writer.close)
+            writer.write(b"HEAD /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            await reader.readuntil(b"\r\n\r\n")
+            writers.append(writer)
+        exits.callback(asyncio.create_task(turns.count()).cancel)
+        for writer in writers:
+            writer.write(b"GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        await until(lambda: len(opened) == 100)
+    assert max(Counter(opened).values()) <= 32
 
 
 async def test_nx1_a_crowd_shares_the_work_of_catching_up(rig, monkeypatch):

@@ -49,7 +49,7 @@ def run_crowd(root: Path, traffic: Traffic, areas: int, seconds: float) -> None:
     table = np.frombuffer(shared).reshape(3, areas)  # links up, links ever, and seconds waiting
     groups = (range(first, areas, len(others)) for first in range(len(others)))
     helpers = [forks.Process(target=_be_areas, args=(rig, traffic, own, table)) for own in groups]
-    helpers += [forks.Process(target=_spin, args=(core,)) for _ in range(SPINNERS)]
+    helpers += [forks.Process(target=spin, args=(core,)) for _ in range(SPINNERS)]
     try:
         for helper in helpers:
             helper.start()
@@ -61,7 +61,7 @@ def run_crowd(root: Path, traffic: Traffic, areas: int, seconds: float) -> None:
         rig.kill(*rig.stores)
 
 
-def _spin(core: int) -> None:
+def spin(core: int) -> None:
     die_with(os.getppid())
     hold_to([os.getpid()], [core])
     while True:

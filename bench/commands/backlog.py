@@ -26,6 +26,7 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
+from bench.archive.crowd import spin
 from bench.archive.load import cpu_s
 from bench.archive.traffic import Traffic
 from bench.tunnels import open_tunnel
@@ -37,7 +38,7 @@ from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Description, Machine, Simulated, configure
 from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.config import NodeContext
-from swingwatch.system.linux import die_with
+from swingwatch.system.linux import die_with, hold_to
 from swingwatch.system.workers import Job, Workers
 
 SITES, CUT_SITE = 3, 2
@@ -58,7 +59,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--cut-s", type=float, default=60)
     add("--older-s", type=int, default=0, help="of further samples, which come during the cut")
     add("--pause", action="store_true", help="pauses all stores, in place of the cut")
-    add("--busy-ms", type=float, default=0, help="added to each turn of a store's loop")
+    add("--spinners", type=int, default=0, help="processes that share one core with the stores")
     add("--seconds", type=float, default=300, help="after which it gives up")
     add("--seed", type=int, default=1)
 
@@ -100,20 +101,28 @@ class Trial:
         jobs = [(job, site) for job in (self._be_store, self._be_halves) for site in range(SITES)]
         processes = [self._forks.Process(target=_in_site, args=job) for job in jobs]
         processes.append(self._forks.Process(target=self._route, args=(tunnels,)))
+        core, *others = sorted(os.sched_getaffinity(0))
+        count = self._options.spinners
+        spinners = [self._forks.Process(target=spin, args=(core,)) for _ in range(count)]
         try:
-            for process in processes:
+            for process in processes + spinners:
                 process.start()
-            self._watch([psutil.Process(process.pid) for process in processes])
+            watched = [psutil.Process(process.pid) for process in processes]
+            if spinners:
+                hold_to([each.pid for each in watched[:SITES]], [core])
+                hold_to([each.pid for each in watched[SITES:]], others)
+            self._watch(watched)
         finally:
-            for process in processes:
+            for process in processes + spinners:
                 process.kill()
                 process.join()
 
     def _watch(self, processes: list[psutil.Process]) -> None:
         options = self._options
         time.sleep(SETTLING_S)
-        while self._spooled.any() or self._is_behind.any():
-            time.sleep(1)
+        give_up_s = time.monotonic() + options.seconds
+        while (self._spooled.any() or self._is_behind.any()) and time.monotonic() < give_up_s:
+            self._look("starting", processes, LOOK_S)
         self._look("before", processes, 2 * LOOK_S)
         self._has_failed[0], self._is_cut[0] = True, not options.pause
         for store in processes[:SITES] if options.pause else ():
@@ -194,8 +203,7 @@ class Trial:
         while not running.done():
             self._is_behind[site] = len(store.repairer.caught_up_with) < SITES - 1
             self._stored[site] = store.disk.samples.usage.total()
-            time.sleep(self._options.busy_ms / 1000)
-            await asyncio.sleep(0 if self._options.busy_ms else 0.5)
+            await asyncio.sleep(0.5)
         await running
 
     async def _be_halves(self, site: int) -> None:

@@ -1,11 +1,11 @@
 # FL1: a backlog hardly moves on a link that loses over 5% of its packets
 
-**How it shows.** New samples still cross such a link. A backlog and repair fall to 4 kB/s on each link, even if it is idle, and wait until the losses end.
+**Found by** a model that read the rule, and it is also known as NJ1.
 
-**Cause.** A sender takes a loss of over 5% for a full link (`net/spare.py`). It cannot tell a faulty line from a queue that overflows.
+**How it showed.** New samples still crossed such a link. A backlog and repair fell to 4 kB/s on each link, even if it was idle, and waited until the losses ended.
 
-**Why it is open.** Two cases need that rule. A link that opens behind a full queue never learns its own shortest delay. And a router with a queue of under 20 ms drops packets before any delay shows. Without the rule, repair took 340 kB/s of a link's 830 from the new samples ([long-links.md](../long-links.md#the-same-cut-with-the-busier-centre-surviving)).
+**Cause.** A sender took a loss of over 5% for a full link. It could not tell a faulty line from a queue that overflows.
 
-**A possible fix.** All senders could pause in the same second, and see whether the losses go on. That was not built.
+**Fix.** All senders on a lossy link pause in the same seconds, and count what the line itself loses: [backlogs.md](../backlogs.md#a-line-that-loses-packets).
 
-**Test.** `test_a_backlog_moves_on_an_idle_link_that_loses_many_packets`.
+**Tests.** `test_a_backlog_takes_the_spare_room_whatever_the_line_loses` and `test_a_lossy_link_gets_more_stripes_while_it_has_room`.

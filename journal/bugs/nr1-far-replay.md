@@ -2,8 +2,8 @@
 
 **Found by** a model that checked a record of clients' requests. With standbys and centres 100 ms apart, the first byte of 180 s took 8.4 s, against 1.1 s in the first centre.
 
-**Cause.** `Copies.peek` fetches each echo's source by itself, and tries the stores in the order of their names.
+**Cause.** `Copies.peek` fetched each echo's source by itself, and tried the stores in the order of their names.
 
-**Open.** Ask the nearest store first, and keep the batches that were just taken.
+**Fix.** A reader asks the near stores first, for sources and for all other batches.
 
-**Test.** `test_nr1_*` in `tests/known/test_crowds.py`.
+**Test.** `test_a_reader_fetches_nothing_from_afar_that_a_near_store_has`.

@@ -39,7 +39,7 @@ RETRY_S = (1.0, 10.0)  # while they are: a quarter of their age, within these bo
 class Comparer:
     def __init__(self, sender: Sender, half: int, spooled: Collection[BatchName]) -> None:
         self._sender, self._links, self._half = sender, sender.links, half
-        self._spooled = spooled
+        self._spooled, self._retry_at_s = spooled, 0.0
         self._task: asyncio.Task[None] | None = None
         self._workers = Workers()
         self._shortening: asyncio.Task[None] | None = None
@@ -141,7 +141,8 @@ class Comparer:
         spans = merged((name.start_ms, name.end_ms) for name in crossing if far)
         is_coming = copies.catching_up & near and not self._is_small_and_overdue(due)
         patience_s = math.inf if is_coming else CROSSING_S
-        return [e for e in due if not clipped(spans, _span_of(e)) or not _put_off(e, patience_s)]
+        late = [each for each in due if clipped(spans, _span_of(each))]
+        return self._without_put_off(due, late, patience_s)
 
     def _is_small_and_overdue(self, due: list[Shipment]) -> bool:
         totals_ms = itertools.accumulate(name.end_ms - name.start_ms for name in self._spooled)
@@ -153,19 +154,28 @@ class Comparer:
         if not any(map(self._links.is_far, self._links.up)):
             return due
         self._sender.dial_all()
-        return [each for each in due if not _put_off(each, CROSSING_S)]
+        return self._without_put_off(due, due, CROSSING_S)
+
+    def _without_put_off(
+        self, due: list[Shipment], late: list[Shipment], patience_s: float
+    ) -> list[Shipment]:
+        """Puts off the late ones that are not too old for that. All that wait are tried again
+        together, since each try costs every store a listing."""
+        now_s, late = time.monotonic(), [each for each in late if _age_s(each) < patience_s]
+        if late and self._retry_at_s <= now_s:
+            oldest_s = max(map(_age_s, late + self._held()))
+            self._retry_at_s = now_s + min(max(oldest_s / 4, RETRY_S[0]), RETRY_S[1])
+        for each in late:
+            each.compare_at_s = self._retry_at_s
+        return [each for each in due if each.compare_at_s <= now_s]
 
 
 def _span_of(shipment: Shipment) -> Span:
     return shipment.batch.name.start_ms, shipment.batch.name.end_ms
 
 
-def _put_off(shipment: Shipment, patience_s: float) -> bool:
-    """False if it is too old for that."""
-    now_s = time.monotonic()
-    age_s = max(now_s - shipment.since_s, time.time() - shipment.batch.name.end_ms / 1000)
-    shipment.compare_at_s = now_s + min(max(age_s / 4, RETRY_S[0]), RETRY_S[1])
-    return age_s < patience_s
+def _age_s(shipment: Shipment) -> float:
+    return max(time.monotonic() - shipment.since_s, time.time() - shipment.batch.name.end_ms / 1000)
 
 
 def _newest(due: list[Shipment]) -> list[Shipment]:

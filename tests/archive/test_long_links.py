@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import Counter
 
 import pytest
@@ -10,9 +11,11 @@ from support.known import xfail_always
 
 from drill.centres import place
 from swingwatch.archive import messages
+from swingwatch.archive.batch import Batch, BatchName
 from swingwatch.archive.client import Archive
 from swingwatch.archive.copies import Copies, fetch_some
 from swingwatch.archive.links import StoreLinks
+from swingwatch.archive.sender import Shipment
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.server import Store
 from swingwatch.cluster.certificates import certify_all
@@ -291,3 +294,12 @@ async def test_after_a_cut_a_store_goes_by_no_poll_from_before_it(rig, monkeypat
     before, is_cut = peer.latest, False
     await eventually(lambda: any(judged))
     assert not any(each is before for each in judged)
+
+
+async def test_batches_that_wait_for_their_sources_are_tried_again_together(rig):
+    standby, now_s = rig.shipper(STANDBY), time.monotonic()
+    ends_ms = (round(1000 * (time.time() - age_s)) for age_s in (60, 20, 8))
+    due = [Shipment(Batch(BatchName(0, end - 1, end, b""), [], b""), now_s) for end in ends_ms]
+    assert not standby._comparer._without_put_off(due, due, math.inf)
+    (retry_at_s,) = {each.compare_at_s for each in due}
+    assert retry_at_s >= now_s + 10

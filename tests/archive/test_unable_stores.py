@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from support.archive import Rig, eventually
 
 from swingwatch.archive import sender
+from swingwatch.archive.shipper import Shipper
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.server import Store
 from swingwatch.nodes import store_marks
@@ -66,3 +67,17 @@ async def test_a_store_without_room_is_offered_only_the_newest_batch_now_and_the
         assert {name.end_ms for name in offered} == {max(n.end_ms for n in shipper._spool.sizes)}
     await rig.deliver()
     assert await rig.replayed(0, 20) == rig.frames(0, 20)
+
+
+async def test_an_area_with_a_backlog_packs_no_more_batches_than_usual(rig):
+    rounds_s, shipper = [], Shipper(rig.context("area-0"))
+
+    def collect():
+        shipper.add(rig.run_of(len(rounds_s), len(rounds_s) + 1))
+        rounds_s.append(time.monotonic())
+
+    rig._tasks["area-0"] = asyncio.create_task(shipper.run(collect))
+    await eventually(lambda: shipper._spool.sizes)
+    since = len(rounds_s)
+    await eventually(lambda: len(rounds_s) >= since + 3)
+    assert rounds_s[since + 2] - rounds_s[since] > 2.1  # each wait takes at least 1.1 s

@@ -312,8 +312,9 @@ class _Stripe(asyncio.Protocol):
             if self._size == _ECHO:
                 self._stripes.gauge.note_delay(asyncio.get_running_loop().time(), place / 1e6)
             elif self._size == _PROBE and place >= 0 and self.has_room():
-                came_s = time.monotonic() - tcp.heard_ago_s(self.transport)
-                delay_us = round(1e6 * came_s) - place
+                # In this order, a stall cannot shorten the delay. That would count for minutes.
+                ago_s = tcp.heard_ago_s(self.transport)
+                delay_us = round(1e6 * (time.monotonic() - ago_s)) - place
                 with suppress(RuntimeError):
                     self.write(_HEADER.pack(delay_us, _ECHO))
 

@@ -163,6 +163,7 @@ What is still missed, and how that is measured:
 - [Samples expire by the samples that follow them](expiry.md)
 - [Keeping an event's samples beyond the day](held-samples.md)
 - [Samples over long, narrow and lossy links](long-links.md)
+- [What paces a backlog](backlogs.md)
 - [Adding a store](adding-a-store.md)
 
 ## Coordination and time

@@ -120,7 +120,7 @@ The price is that a sample on a narrow link, or on one whose delay wanders by ov
 | New samples at no less than 1.2 times their rate | They left a lull of 0.3 s, which is too short to use when news of the queue takes 0.2 s. Repair got 5% of the link, and 15% at 1.1 times. |
 | A full pause at 40 ms too much, and a rate that rises as fast as it falls | It worked on the real link, with 490 drops a minute. But repair alone swung between all and nothing, and kept the queue full for 38% of the time. |
 | Lowering the rate for as long as there is a queue | Repair got nothing beside areas that keep no pace. A queue that lasts from 0.4 to 2 s now leaves the rate as it is. |
-| No rule for losses | A sender whose first probe met a full queue took that for the link's own delay, and never slowed. The rule stays, and with it [FL1](bugs/fl1-backlog-stalls-on-a-very-lossy-link.md). |
+| No rule for losses | A sender whose first probe met a full queue took that for the link's own delay, and never slowed. The rule stays, but [no longer counts what the line itself loses](backlogs.md#a-line-that-loses-packets). |
 
 ### Measured
 

@@ -133,6 +133,14 @@ def test_a_backlog_yields_on_a_link_that_new_samples_overfill(has_queue):
     assert on_lossy_link(0, 1, 1 + overflow, has_queue)[1] < overflow + 0.03
 
 
+def test_a_brief_delay_now_and_then_does_not_keep_a_backlog_slow():
+    pace = Pace()
+    for step in range(200):
+        if pace.allows(step * STEP_S, 0.1 * (step % 50 < 3), REPAIR):
+            pace.spend(round(pace.bytes_per_s * STEP_S * 3))
+    assert pace.bytes_per_s > 1e6
+
+
 def test_only_a_lossy_link_has_lulls():
     for resent, expected in (0, False), (20, True):
         gauge = QueueGauge()

@@ -35,6 +35,7 @@ PAUSE_S = 0.095  # with a queue that is this much too long, it sends only at its
 OTHERS_S = (0.4, 2.0)
 RISE_PER_S, FALL_PER_S = 0.2, 0.8  # of the rate's logarithm, at most
 CALM_S, CALM_RISE_PER_S = 10.0, 2.5  # once it has seen no queue for that long
+JITTER_S = 0.11  # a delay that passes this soon is no queue of its making, and leaves it calm
 
 
 class Yielding(Enum):
@@ -146,7 +147,9 @@ class Pace:
     def _adjust(self, step_s: float, excess_s: float, yielding: Yielding) -> None:
         change_per_s = 0.0
         if excess_s > 0:
-            self._short_s, self._long_s = 0.0, self._long_s + step_s
+            self._long_s += step_s
+            if self._long_s > JITTER_S:
+                self._short_s = 0.0
             if not OTHERS_S[0] < self._long_s < OTHERS_S[1]:
                 change_per_s = -FALL_PER_S * min(1, excess_s / PAUSE_S)
         else:

@@ -85,7 +85,7 @@ class Repairer:
     async def _follow(self, peer: Peer) -> None:
         while True:
             name, was_unsaved, poll = peer.node.name, peer.is_unsaved, peer.settled
-            needs = self._needs()
+            needs, started_s = self._needs(), time.monotonic()
             try:
                 await self._copy_holds(peer)
                 self._confirm_holds()
@@ -94,6 +94,8 @@ class Repairer:
                 log.log(logging.INFO if name in self.caught_up_with else logging.DEBUG, "%s", error)
                 done = False
             done &= needs == self._needs() and not (was_unsaved or peer.is_unsaved)
+            # After a long turn with a far store, much may have come since that poll.
+            done &= not self._is_far(peer) or time.monotonic() < started_s + 2 * ARRIVAL_S
             peer.copied = poll if done else None
             if done:
                 self.caught_up_with.add(name)

@@ -32,6 +32,8 @@ These runs have standbys and a cut of 60 s. A store's load is given as a share o
 | With all, in a run beside the last | 100 | Two thirds busy | 70 s, and up to 71 halves spooled |
 | With all, and a cheaper store | 120 | Over two thirds busy (`--spinners 12`) | 65 s |
 
+Two smaller causes showed with large areas, and their mends were not measured by themselves. One brief delay made a sender's rate rise slowly for 10 s, so on a jittery link repair took 30 s to reach its speed. A delay that passes within 0.1 s now leaves the sender calm. And a store no longer counts as caught up at the end of a long turn with a far one.
+
 Our first guess was that the first cause was all. The second row shows that it gains nothing while the pace is at its floor. Our first mend of the second cause read the clock before it asked the kernel, so that a stall between the two still gave a delay that was too short.
 
 **Not built.** The halves could compare digests in place of frames, and then need no near copy. But a lying half could list true digests and store false frames, unless the stores unpack every batch. Sending the newest backlog first was suggested too (NJ6). A new process looks for untold batches just before the oldest one on its spool, so that order would need another way to find them. We saw no recent hole that it would close.
@@ -57,12 +59,14 @@ A lost probe holds up the next ones, so on such a link a backlog goes by the qui
 
 | | Before | Now |
 |---|---|---|
-| That link: what the backlog and repair take of its spare 620 kB/s | 40 kB/s | LOSS_RATE |
-| The same: the spools are empty after | Not after 60 s, when 570 of 600 batches were left | LOSS_TIME |
-| The same: the newest acknowledged sample is at most this old | 2 s | LOSS_LAG |
-| A link of 200 kB/s: packets that overflow, from 35 s after the heal on | 1 to 5% | 3% |
+| That link: what the backlog and repair take of its spare 620 kB/s | 40 kB/s | 350 to 470 kB/s, in three runs |
+| The same: the spools are empty after | Not after 60 s, when 570 of about 600 batches were still left | 195 s in one run, and 145 s with an earlier form. Two runs were stopped after 180 and 200 s, with a quarter and an eighth left |
+| The same: from a minute after the heal on, the newest acknowledged sample is at most this old | 2 s | 9 s |
+| A link of 200 kB/s: packets that overflow, from 35 s after the heal on | 2 to 5% | 3 to 6% |
 | A link of 375 kB/s with no loss, and a queue of only 10 ms: packets that overflow | 7% | 12% |
 
 The last row is the price. New samples alone overflow that queue, which looks like a line's loss, so the backlog adds its 5%. New samples were no later for it.
 
-What still stands in the way is TCP itself. At 100 ms and 8% loss, a link's 64 connections carry about 2.5 MB/s, and repair's 32 carry half of that. A machine whose clock is seconds wrong pauses at the wrong time, and may take up to 12% for the line's loss.
+Two things still stand in the way. An area with no standby has put its backlog on its near store, so repair and the area both bring it across. On a lossy link repair yields less, and the spools drained at only 40 to 50% of the spare room in some runs. An area could first ask which batches a store lacks.
+
+The other is TCP itself. By the rate of one connection at 100 ms and 8% loss, a link's 64 can carry about 2.5 MB/s, and repair's 32 half of that. A machine whose clock is seconds wrong pauses at the wrong time, and may take up to 12% for the line's loss.

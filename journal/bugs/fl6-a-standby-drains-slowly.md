@@ -6,8 +6,10 @@ No sample is at risk while the area's first half has stored the same frames. But
 
 We did not trace that limit, but the code has two that add up. A standby makes one comparison at a time, with one fetch at a time. Its backlog has 8 MiB in memory, which is 2.5 s of such an area. The store would let it read 70 MB/s.
 
-**While its only near home is rebuilt.** Some standbys held 7 batches, from the moment at which that store was erased, for over two minutes. Their sources were then only in the other centre. A standby waits without limit for a near store that says that it is catching up, so that the same frames do not cross the link twice. That repair took 4 MB/s ([FL3](fl3-a-rebuild-crosses-the-link.md)).
+**While its only near home is rebuilt.** Some standbys held 7 batches, from the moment at which that store was erased, for over two minutes. Their sources were then only in the other centre. A standby waited without limit for a near store that says that it is catching up, so that the same frames do not cross the link twice. That repair took 4 MB/s ([FL3](fl3-a-rebuild-crosses-the-link.md)).
 
-**Possible fixes.** The two halves could compare digests of their frames, and not the frames. A standby would then read almost nothing, from a store in either centre. `status` could also leave out a standby's spool wherever the first half's ranges cover it.
+**The second case is fixed.** A backlog of up to 30 s now waits for 90 s at most, and is then sent whole. A longer one still waits, since it would double the traffic on a narrow link. [Repair is faster too](../backlogs.md#many-standbys).
 
-**Test.** `test_a_standby_needs_no_near_copy_of_what_the_other_half_has_stored` shows the second case. The first has no test.
+**The first is still open.** With 0.7 MB/s in an area, a cut of 60 s drained in 50 s. With 3 MB/s, on cores that also ran tests, a cut of 30 s had not drained after 70 s, and repair had only just caught up. A standby could fetch the next sources while it compares the last. `status` could also leave out a standby's spool wherever the first half's ranges cover it.
+
+**Tests.** `test_only_a_large_backlog_waits_until_its_near_store_is_rebuilt`, and `test_a_comparison_fetches_ahead`, which is expected to fail.

@@ -1,6 +1,7 @@
 """Each batch crosses between two centres once."""
 
 import asyncio
+import itertools
 import math
 import time
 from collections import Counter
@@ -303,3 +304,21 @@ async def test_batches_that_wait_for_their_sources_are_tried_again_together(rig)
     assert not standby._comparer._without_put_off(due, due, math.inf)
     (retry_at_s,) = {each.compare_at_s for each in due}
     assert retry_at_s >= now_s + 10
+
+
+@xfail_always(reason="FL6: a comparison has one fetch under way at a time")
+async def test_a_comparison_fetches_ahead(rig, monkeypatch):
+    steps = []
+
+    async def noted(*arguments):
+        steps.append("asked")
+        fetched = await fetch_some(*arguments)
+        steps.append("answered")
+        return fetched
+
+    await rig.store_three_copies(0, 20)
+    monkeypatch.setattr("swingwatch.archive.store.server.FETCH_BYTES", 1)
+    monkeypatch.setattr("swingwatch.archive.copies.fetch_some", noted)
+    rig.feed(0, 20, STANDBY, step_s=20)
+    await rig.deliver(STANDBY)
+    assert ("asked", "asked") in itertools.pairwise(steps)

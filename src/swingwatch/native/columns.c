@@ -174,7 +174,7 @@ KERNEL(unpack, "bBn", Array packed, table; long rows) {
     NEED(a.rows > 0 && a.table.count % a.rows == 0);
     long row_bytes = a.table.count / a.rows, at = 0;
     for (long offset = 0, is_float; offset < row_bytes; offset += 2 << is_float) {
-        Array to = {{a.table.b + offset}, 0, a.rows, row_bytes};
+        Array to = {{a.table.b + offset}, 0, a.rows, row_bytes, false};
         NEED(offset + (2 << (is_float = peek(a.packed, 8 * at) & 1)) <= row_bytes);
         at = is_float ? unpack_column(a.packed, at, to, true)
                       : unpack_column(a.packed, at, to, false);

@@ -79,6 +79,7 @@ We also noted how much of its limit each wait had used. The cores had four to se
 | One test's syncs hold up another's | `.ci/run` keeps the tests' files in memory, where 20 GiB are free. No test could tell whether a sync reached a real disk. |
 | Programs start slowly | One patience of 150 s for all such waits. Starts had taken up to 76 s. |
 | Another connection takes a sensor's port | The ports now come from the reserved range, like all others. |
+| Two runs on one machine serve the same old folder, whose addresses are fixed | Their lock no longer depends on `TMPDIR`. |
 
 We expected stalls to break dozens of tests. They broke 1 of 4,233 quick ones before the change, since a stall seldom meets the few milliseconds that matter. Fast clocks found more: a replay before the stores had caught up, a resend after 0.3 s in a count of copies, a backup with one segment where two were needed, and [a fault of the product](bugs/cq1-full-ledger-waits-for-its-leaders-file.md). After the change, 555 slow tests of the ledger, the archive, the gateway and the links passed under stalls.
 
@@ -98,6 +99,8 @@ We expected stalls to break dozens of tests. They broke 1 of 4,233 quick ones be
 ### What a stall can still break
 
 A real cluster that is stopped for 0.5 to 2.5 s does miss a deadline. With such a stall every 20 s, 2 of 107 tests of real programs failed for that reason, and with shorter ones the short drill did. They check that no area is silent, or that each window has a word within 4 s. That limit is their subject, so it stands. All 85 tests of whole clusters that ran on overloaded cores without stalls passed.
+
+The count of a quiet area's wake-ups is 5.5 in a window, and may be 8. It was 9 once, with six tasks for each core.
 
 One audit of a cluster that had just started failed at once, with "no two members give the same answer". `Etcd.agreed` does not ask a member again that has refused. That cause was read from the code, and not confirmed. The test now waits for the first estimates.
 

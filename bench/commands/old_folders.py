@@ -222,8 +222,8 @@ def serving(root: Path) -> Iterator[str]:
     config = load_config(root)
     gateway = config.with_role("gateway")[0]
     with ExitStack() as nodes:
-        # etcd's disks name its addresses, so two copies of one folder must take turns.
-        lock = Path(tempfile.gettempdir(), f"swingwatch-{config.with_role('ledger')[0].host}.lock")
+        # etcd's disks name its addresses, so copies of one folder take turns, whatever TMPDIR is.
+        lock = Path("/tmp", f"swingwatch-{config.with_role('ledger')[0].host}.lock")
         fcntl.flock(nodes.enter_context(lock.open("a")), fcntl.LOCK_EX)
         for node in (*config.with_role("ledger"), *config.with_role("store"), gateway):
             nodes.enter_context(_running([*SWINGWATCH, "node", f"--dir={root}", node.name]))

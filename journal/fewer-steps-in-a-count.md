@@ -38,6 +38,9 @@ The last row also has a change to when standbys are called (73786610). The solve
 - **Faint candidates.** A ringdown has up to twenty. Their votes alone rule them out, so the plan does not need their tracks or their errors. They are followed only for the count that is recorded.
 - **A pair** no longer makes new dictionaries for each message.
 
+With `--live`, 1,000 areas had real TLS links, and all the services shared three cores. In two alternating runs each, opening the rounds took 24.5 and 25.7 ms in 0630d9b7, and 15.6 and 18.1 now.
+From then to the verdict took 53 and 58 ms, and now 50 and 51. Those figures include the sockets, and the reports that come meanwhile.
+
 ## The same verdicts
 
 The inputs of 5,425 solves and listings of late swings were kept from the tests of attacks, islands, sources, revisions and pairs, and from the replays. The code before and after gives the same plans, targets and verdicts for all of them.

@@ -35,6 +35,8 @@ Their 36 records are also about 400 MB, which takes 3.2 s at 1 Gbit/s.
 | The gateway's processor time | 12.3 s | 5.8 s | 4.6 s |
 | 36 records, over a link of 500 Mbit/s | | 8.3 s | 6.4 s |
 
+On the separate machines, one run with most of these changes had every client current 11 s after the heal. The goal was 10 s.
+
 With 100 records, the clients' own two cores set the time, since they unpack 2 GB. The old design did fairly well with 36 records, because a small cache held 64 packed ones. Beyond that, each client had every record packed anew.
 
 | Change | What it gains |

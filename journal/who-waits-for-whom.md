@@ -25,6 +25,7 @@ Any such report made the leader list the window's swings again, and one new noti
 
 That left 3 of 78 windows revised, all by one area with a forged swing. Its halves differed on a warning's kind, on its share of the swing by up to 18%, and on whether its harmonic was a warning. A thousand areas would have some thirty of those.
 So under the same condition, a steady warning counts only if the voting half lacks that swing, or has no warning, at four fifths of its size. A growing swing always counts.
+Replayed with both rules, the reports of three real runs could revise 1 of their 134 windows. The rules were chosen on those runs.
 
 If the voting half is honest and has every sample, the record has all that an area with no standby would have given.
 **The price:** a voting half that lies can now keep a healthy swing of its own area out of a record that has other notices. It can also shrink a steady warning by a fifth in place of a tenth, or call it healthy beside a warning that is as large. That area is then faulty, so P6 does not speak of it.

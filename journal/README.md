@@ -80,6 +80,7 @@ What is still missed, and how that is measured:
 - [Votes from three areas, and two fitted networks](ambient-learned.md). This is today's estimator.
 - [A fall shows sooner: tails, and three times the training](ambient-tails.md)
 - [A cheaper ambient series, band powers, and one clean fitting](ambient-band-powers.md)
+- [Teaching the votes that a mode can collapse](ambient-collapses.md)
 - [Shapes in the ambient series](ambient-shapes.md). It was written for pairs of areas, which are now groups of three.
 - [Baselines from a digest of each ten minutes](baselines.md)
 - [What a damping goes with](associations.md)

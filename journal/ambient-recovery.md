@@ -58,7 +58,7 @@ Dating only the doubted figures earlier would mend 30 of the 95. It would also t
 They end NE4, but are worse on both sides on the unseen generator, so they were not shipped. Part of the shipped weights' lead is flattery: they have learned that the most widely seen mode is the one that falls.
 Three times the weight on the low end of a sinking mode took its misses from 28 to 23% on held-out fleets, for 2.5 points of narrow time. Eight times gave 19%, for 5 points of coverage.
 
-The votes' network was not fitted again, for lack of processor time. That is the next thing to try, since it is the votes that take a collapse for a tone and lean towards 7%. The patch's common motion is too slow to make a false peak. Use the one in `tests/estimator/ambient/test_common_motion.py`.
+It is the votes that take a collapse for a tone and lean towards 7%, so their network was [refined later](ambient-collapses.md). The patch's common motion is too slow to make a false peak. Use the one in `tests/estimator/ambient/test_common_motion.py`.
 
 ## Calibration by band
 

@@ -19,6 +19,7 @@ Slopes = Callable[[Floats, Ints], Floats]  # [row, output]: of each row's loss, 
 
 RANGE = 0.001, 0.999  # the quantiles of each input that bound the trained range
 SAMPLED_ROWS = 200_000  # enough to find them
+REFINED_SHARE = 0.3  # of a refinement's change. The whole of it adds too much noise
 ADAM_SHARE = 0.2  # of the pace, for the offsets and the last layer
 
 
@@ -34,6 +35,7 @@ class Plan:
     jitter: float = 0.0  # noise on the inputs, in their standard deviations
     bits: int = 16  # of a hidden layer's weights. With 8, a weight takes one byte of the file
     seed: int = 0
+    refines: Network | None = None  # it starts from this one, and keeps its range of inputs
 
 
 def slopes_of(loss: Loss, step: float = 1e-4) -> Slopes:
@@ -63,6 +65,8 @@ def fit(
     sample = sample.clip(least, most)
     mean, spread = np.nanmean(sample, axis=0), np.nanstd(sample, axis=0)
     limits = least, most, mean, np.where(spread > 1e-9, spread, 1)
+    if old := plan.refines:
+        limits = old.least, old.most, old.mean, old.spread
     task = _Task(table, used, np.array(limits, np.float32), slopes, plan)
     if jobs == 1:
         members = [task.member(number) for number in range(plan.members)]
@@ -90,6 +94,8 @@ class _Task:
         layers = [rng.normal(0, a**-0.5, (a + 1, b)).astype("f4") for a, b in pairwise(sizes)]
         layers[-1] *= 0.1
         layers[-1][-1] = plan.start
+        first = _layers_of(plan.refines, number) if plan.refines else []
+        layers = [each.copy() for each in first] or layers
         means, squares = ([np.zeros_like(layer) for layer in layers] for _ in range(2))
         for step in range(1, plan.steps + 1):
             pace = plan.pace * min(step / 60, 1.2 * (1 - step / plan.steps), 1)
@@ -101,6 +107,8 @@ class _Task:
                     move[:-1] = _orthogonal(0.93 * means[n][:-1] + 0.07 * slope[:-1])
                 move[:-1] += plan.decay * layers[n][:-1]
                 layers[n] -= pace * move
+        for old, layer in zip(first, layers, strict=False):
+            layer -= (1 - REFINED_SHARE) * (layer - old)
         return layers
 
     def _gradients(self, layers: list[Singles], rng: np.random.Generator) -> list[Singles]:
@@ -143,6 +151,11 @@ def _orthogonal(matrix: Singles) -> Singles:
         square = wide @ wide.T
         wide = 3.4445 * wide + (2.0315 * square @ square - 4.775 * square) @ wide
     return np.asarray(wide.T if is_tall else wide)
+
+
+def _layers_of(fitted: Network, member: int) -> list[Singles]:
+    """The reverse of `_rounded`, for one member."""
+    return [np.vstack([w[member] * s[member], o[member]], dtype="f4") for w, s, o in fitted.layers]
 
 
 def _rounded(members: Singles, bits: int) -> Layer:

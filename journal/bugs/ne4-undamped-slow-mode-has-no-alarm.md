@@ -8,6 +8,8 @@
 
 **Fix.** A warning after healthy records is a fall, and only a reading wholly over the limit is a recovery. [The decision](../ambient-recovery.md) has the figures. The first 15 grids now pass.
 
-**What is left.** On 4 of 20 new grids, the mode was still taken for a tone for minutes. Three had a `sustained` alarm, which was cleared when the swing shrank. Two of those had a "Low damping" alarm within 14 s. The fourth had its first alarm after seven minutes.
+**A second fix.** On 4 of 20 new grids, the mode was still taken for a tone for minutes. So [the votes' network was shown such falls](../ambient-collapses.md). Three of those four now pass, and so do all of 20 further grids.
+
+**What is left.** A mode that keeps its size for minutes by chance still looks like a tone. The fourth grid has its first alarm after seven minutes.
 
 **Tests.** `test_ne4_*` in `tests/alarms/test_ambient_alarms.py`, and for what is left, in `tests/known/test_ambient.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_od1_*` in `tests/known/test_ambient.py`.
 
-**Tried.** [Counting poor modes twice](../ambient-tails.md#the-votes-network) made modes of 5% read low. With three times the training, the mode of 3.0% reads about 3.1%, but one that fell to 2% three minutes ago reads 2.9%. That case is `test_a_vote_follows_a_change` in `tests/estimator/ambient/test_checks.py`.
+**Tried.** [Counting poor modes twice](../ambient-tails.md#the-votes-network) made modes of 5% read low. With three times the training, the mode of 3.0% reads about 3.1%, but one that fell to 2% three minutes ago reads 2.9%. That case, `test_a_vote_follows_a_change` in `tests/estimator/ambient/test_checks.py`, passes since [the votes were shown collapses](../ambient-collapses.md). A fall to 1.5% still reads over a third too high.

@@ -13,7 +13,7 @@ With 4.0% in place of 4.3%, three of three grids had their alert, 0 to 4 s later
 |---|---|---|
 | 40 grids with a mode of 3.9 to 4.7% at twice a loud one of 5.1 to 6.2%: that mode alarms | 24 | 29 |
 | Its published figures | 196 | 268 |
-| 120 severe faults on nonlinear grids, a third of them at 4.5 to 6.5%: harmonics that the old limit caught and the new one does not | | None of about 1,500 |
+| 120 severe faults on nonlinear grids, at least 40 of them at 4.5 to 6.5%: harmonics that the old limit caught and the new one does not | | None of about 1,500 |
 
 **What is left.** A mode whose damping is within about 0.6 point, or 1.5 errors, of its parent's reads just as a harmonic does. Publishing it would bring back [NE3](ne3-harmonic-published-as-a-mode.md) at the harmonics of barely healthy modes.
 

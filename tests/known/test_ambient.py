@@ -214,9 +214,9 @@ def test_nh1_a_faint_mode_among_many_warns_within_400_s_of_its_fall(monkeypatch)
     assert any(entry.warns for entry in fall_of_the_fastest_mode(monkeypatch, 29, 3080, 3400))
 
 
-@xfail_always(reason="NJ3: a fall of a mode that is not the most widely seen reads as safe longer")
-def test_nj3_a_faint_mode_does_not_read_as_safe_a_minute_after_its_fall(monkeypatch):
-    assert all(entry.low < 5 for entry in fall_of_the_fastest_mode(monkeypatch, 29, 3064, 3100))
+@seeds(29, failing=30, reason="NJ3: a fall of a mode that fewer areas see reads as safe longer")
+def test_nj3_a_faint_mode_does_not_read_as_safe_a_minute_after_its_fall(monkeypatch, seed):
+    assert all(entry.low < 5 for entry in fall_of_the_fastest_mode(monkeypatch, seed, 3064, 3100))
 
 
 @seeds(1, failing=0, reason="NH3: a slow mode's interval leans towards the usual damping")
@@ -244,7 +244,9 @@ def test_qa3_a_faulty_partner_does_not_change_an_areas_own_amplitude():
     assert spoiled_mhz == pytest.approx(honest_mhz, rel=0.2)
 
 
-@xfail_always(reason="NE4: a slow mode with almost no damping can pass for a tone for minutes")
-def test_ne4_a_slow_mode_that_falls_to_almost_no_damping_warns_within_seven_minutes():
-    grid = traces(15, np.where(TIMES_S < 360, 8, 0.3), middle_hz=0.14)
+@seeds(
+    15, failing=63, reason="NE4: a slow mode with almost no damping can pass for a tone for minutes"
+)
+def test_ne4_a_slow_mode_that_falls_to_almost_no_damping_warns_within_seven_minutes(seed):
+    grid = traces(seed, np.where(TIMES_S < 360, 8, 0.3), middle_hz=0.14)
     assert any(entry.warns for each in records(grid, 400, 790) for entry in entries(each))

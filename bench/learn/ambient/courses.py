@@ -38,7 +38,9 @@ LOOKALIKES = {  # in which a healthy mode looks poor. They have hours of their o
     "new tone": 0.25,  # a faint one there
     "shared loads": 0.3,  # so that the modes swell together, and their peaks are skewed
 }
-SINKING = ("fall", "slide", "spell", "moving fall")
+# A fall to almost no damping, often within minutes of the first samples. It looks much like a tone.
+COLLAPSES = {"collapse": 1.0}
+SINKING = ("fall", "slide", "spell", "moving fall", "collapse")
 CHANGES = (*SINKING, "drop", "switching", "cure")
 
 
@@ -74,6 +76,8 @@ def make_course(plant: Plant, rng: Generator, seconds: int, event: str) -> Cours
         stepped = rng.integers(modes)
         pct[stepped, first:] *= rng.uniform(5.5, 20) / pct[stepped, first]
     at_s, lasts_s = rng.uniform(max(300, seconds - 2200), seconds - 500), between(rng, 200, 1400)
+    if event == "collapse" and rng.random() < 0.6:
+        at_s = rng.uniform(150, 700)
     first, mode = held_s.searchsorted(at_s), int(rng.integers(modes))
     own, changed = pct[mode], [mode]
     if event in SINKING:
@@ -85,6 +89,8 @@ def make_course(plant: Plant, rng: Generator, seconds: int, event: str) -> Cours
         own[first:] *= rng.choice([rng.uniform(0.3, 4), rng.uniform(1, 3)]) / own[first]
         if rng.random() < 0.4 or event == "spell":
             own[held_s > at_s + lasts_s] = told_pct[mode, held_s > at_s + lasts_s]
+    elif event == "collapse":
+        own[first:] *= between(rng, 0.2, 2.5) / own[first]
     elif event == "slide":
         own *= np.interp(held_s, [at_s, at_s + lasts_s], [1, rng.uniform(0.3, 3.5) / own[first]])
     elif event == "drop":

@@ -1,6 +1,7 @@
 """Fits the votes' network. `estimator/outlooks.py` names its outputs."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -33,6 +34,11 @@ def fit_votes(paths: Sequence[Path], jobs: int, plan: Plan = PLAN) -> Network:
         return _slopes(outputs, labels[rows].astype(float))
 
     return fit([f"feature {n}" for n in range(table.shape[1])], table, slopes, plan, jobs=jobs)
+
+
+def refine_votes(votes: Network, paths: Sequence[Path], jobs: int) -> Network:
+    """A few small steps more. journal/ambient-collapses.md says why they are few."""
+    return fit_votes(paths, jobs, replace(PLAN, steps=1000, pace=0.0012, refines=votes))
 
 
 def read_rows(paths: Sequence[Path]) -> tuple[Floats, Floats]:

@@ -5,7 +5,14 @@ from pathlib import Path
 import numpy as np
 from numpy.random import Generator
 
-from bench.learn.ambient.courses import CHANGES, EVENTS, LOOKALIKES, RARE_EVENTS, draw_event
+from bench.learn.ambient.courses import (
+    CHANGES,
+    COLLAPSES,
+    EVENTS,
+    LOOKALIKES,
+    RARE_EVENTS,
+    draw_event,
+)
 from bench.learn.ambient.hours import Hour, load_power, make_hour
 from bench.learn.ambient.packing import Packed, pack
 from bench.learn.ambient.plants import GENERATORS, plants
@@ -31,7 +38,13 @@ from swingwatch.simulator.grid import damping_pct
 GENERATOR_SHARES = 0.38, 0.27, 0.35
 # Each kind of file has so many seeds, its events, and its shares of one, two and three traces.
 KIND_SEEDS = 1000
-KINDS = (EVENTS, (0.1, 0.12, 0.78)), (RARE_EVENTS, (0.1, 0.12, 0.78)), (LOOKALIKES, (0.3, 0.3, 0.4))
+KINDS = (
+    (EVENTS, (0.1, 0.12, 0.78)),
+    (RARE_EVENTS, (0.1, 0.12, 0.78)),
+    (LOOKALIKES, (0.3, 0.3, 0.4)),
+    (COLLAPSES, (0.1, 0.12, 0.78)),
+)
+EVENT_NAMES = list(EVENTS | RARE_EVENTS | LOOKALIKES | COLLAPSES)
 HOURS, AREAS, VOTES = 100, 12, 7  # in a file, and in an hour
 MODES_KEPT, OTHERS_KEPT = 0.5, 0.12  # of the rows with and without a mode. Neighbours are alike
 LASTING = "none", "trips", "poor", "shaken", "wandering", "shared loads"
@@ -54,7 +67,7 @@ def make_file(path: Path, seed: int) -> None:
             traces, tails = cut(hour.traces[group], end_s, rng.choice(TAILS_S))
             if can_vote(all_known(traces)):
                 inputs, own = _kept_rows(hour, group, traces, tails, end_s, rng)
-                event_number = list(EVENTS | RARE_EVENTS | LOOKALIKES).index(hour.course.event)
+                event_number = EVENT_NAMES.index(hour.course.event)
                 rest = np.tile((generator, len(group), event_number), (len(own), 1))
                 features.append(inputs)
                 labels.append(np.hstack([own, rest], dtype=np.float32))

@@ -9,7 +9,7 @@ import numpy as np
 
 from bench.learn.ambient import polls, rows
 from bench.learn.ambient.fit_intervals import examples, fit_intervals
-from bench.learn.ambient.fit_votes import fit_votes
+from bench.learn.ambient.fit_votes import fit_votes, refine_votes
 from bench.learn.ambient.hours import make_hour
 from bench.learn.ambient.plants import plants
 from swingwatch.arrays import Floats
@@ -22,23 +22,29 @@ from swingwatch.estimator.outlooks import ANSWERS
 
 # The first twelve files of rows are held out, for trials.
 ROW_SEEDS = *range(12, 400), *range(1000, 1070), *range(2000, 2048)
+# Collapses, with further hours of the other kinds so that those are not forgotten.
+REFINING_SEEDS = *range(3000, 3030), *range(400, 520), *range(1100, 1120), *range(2100, 2116)
 POLL_SEEDS = range(125)
 
 
 def build(folder: Path, jobs: int) -> dict[str, Network]:
     with ProcessPoolExecutor(jobs) as pool:
-        poll_paths, row_paths = (
+        poll_paths, row_paths, refining_paths = (
             list(pool.map(partial(_made, make, folder / name), seeds))
             for make, name, seeds in (
                 (polls.make_file, "polls", POLL_SEEDS),
                 (rows.make_file, "rows", ROW_SEEDS),
+                (rows.make_file, "rows", REFINING_SEEDS),
             )
         )
         # It is kept too, so that the interval's network can be fitted anew within a minute.
         votes = Network.load(_made(lambda to, _: fit_votes(row_paths, jobs).save(to), folder, 0))
         found = list(pool.map(partial(examples, votes), poll_paths))
     inputs, truths = map(np.concatenate, zip(*found, strict=True))
-    return {"ambient_votes": votes, "ambient_intervals": fit_intervals(inputs, truths, jobs)}
+    return {
+        "ambient_votes": refine_votes(votes, refining_paths, jobs),
+        "ambient_intervals": fit_intervals(inputs, truths, jobs),
+    }
 
 
 def probes() -> dict[str, Floats]:

@@ -52,7 +52,7 @@ def test_an_unsteady_tone_is_a_tone_and_its_neighbour_keeps_its_damping():
 
 @pytest.mark.parametrize(
     ("before_pct", "after_pct", "ago_s"),
-    [pytest.param(10, 2, 180, marks=READS_HIGH), (10, 2, 600), (1.5, 10, 600)],
+    [pytest.param(10, 1.5, 180, marks=READS_HIGH), (10, 2, 180), (10, 2, 600), (1.5, 10, 600)],
 )
 def test_a_vote_follows_a_change(before_pct, after_pct, ago_s):
     pct = np.where(1200 - ago_s > TIMES_S, before_pct, after_pct)

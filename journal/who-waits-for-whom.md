@@ -98,6 +98,8 @@ We weighed giving every leader that beats a whole second, at all times. A leader
 
 ## What still stands in the way
 
-- After a failover, the lead stays wherever it lands, and etcd's leader is never placed by distance. Each can cost 30 ms. Moving them back would be a change of the lead with no fault.
+- **etcd's leader is never placed by distance.** In the next run on separate machines, the middle site's coordinator led, and etcd's leader sat in the furthest site. The append took 70 ms, of which 56 were its two round trips of 28. With etcd's leader in either other site, they would take 24 at most. Each keeper could report its round trip to a majority, and the leader could hand over to one whose is clearly shorter. That was not built.
+- After a failover, the lead stays wherever it lands, which can cost 30 ms. Moving it back would be a change of the lead with no fault.
+- In that run, 2 of 27 windows were revised, before the rule for warnings. The lead did not change, but a follower tried to claim it twice, and lost only because a record landed first. That was not traced.
 - The last round waits for the slowest machine's areas, which reported after 180 ms where nine tenths had after 93.
 - A standby that rests still costs over half as much as its area, though not while a record is being made.

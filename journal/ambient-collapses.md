@@ -49,6 +49,8 @@ These seeds were used for nothing else, and were run in the same way.
 
 NE4's own case, which goes through `analyze`, fails on none of the 20 new seeds from 220. The old weights were not run on those. They fail on 4 of the 20 seeds from 200, and three of those four now pass.
 
+On the 12 ordinary days above, the shipped weights cover 78.8% of the time, are narrow for 60.7%, and give no false warning.
+
 The network has the same shape, so an area's work is the same. The weights came from the recipe's own functions and seeds, starting from the network that shipped before.
 
 ## What is left

@@ -21,22 +21,28 @@ Any such report made the leader list the window's swings again, and one new noti
 | Ignore a swing while the record has a larger one | A faulty area could then hide it with a decoy. |
 | Have the standby report before the first version | It doubles the wait for a core. |
 | List the difference among the next record's `earlier_swings` | It only moves the bytes. |
-| **A healthy swing of the other half counts only if the voting half lacked samples, or the record has no notice** | Chosen. It needs no threshold, and no other area can bring it about, except by ending a `quiet`. |
+| Leave out what the other half sees differently by chance | Built, measured and taken out again. See below. |
 
-That left 3 of 78 windows revised, all by one area with a forged swing. Its halves differed on a warning's kind, on its share of the swing by up to 18%, and on whether its harmonic was a warning. A thousand areas would have some thirty of those.
-So under the same condition, a steady warning counts only if the voting half lacks that swing, or has no warning, at four fifths of its size. A growing swing always counts.
-Replayed with both rules, the reports of three real runs could revise 1 of their 134 windows. The rules were chosen on those runs.
+### Two rules that were taken out
 
-If the voting half is honest and has every sample, the record has all that an area with no standby would have given.
-**The price:** a voting half that lies can now keep a healthy swing of its own area out of a record that has other notices. It can also shrink a steady warning by a fifth in place of a tenth, or call it healthy beside a warning that is as large. That area is then faulty, so P6 does not speak of it.
+Both held only if the half with the vote had every sample, and the record had a notice.
 
-| Windows that were revised | Before | With the rule for healthy swings |
+1. A healthy swing of the other half was not listed. Commit 73786610 keeps this rule.
+2. The other half's steady warning was not listed if the voting half had that swing, and also a warning, at four fifths of its size. Commit 3215a66e keeps both.
+
+The second was for one area with a forged swing. Its halves differed on a warning's kind, on its share of the swing by up to 18%, and on whether its harmonic was a warning.
+
+| Windows that were revised | With neither | With the first rule alone |
 |---|---|---|
+| 1,000 pairs on separate machines | 32 of 38 | 2 of 27, and 5 of 82 |
 | Real processes, 30 pairs, the seeds 21, 22 and 23 | 6, 14 and 12 of 26 | 0, 3 and 0 |
 | Reports of 1,000 pairs that were made offline, seed 11, on which the rule was chosen | 8 of 21 | 0 |
 | The same for 250 pairs and 220 s, seed 12 | 13 of 94 | 0 |
 
-One half can still begin a warning a window before the other, which revises that window. In the first 28 s of a run, no half has a whole window, so the old rule holds.
+With both, the reports of three real runs could revise 1 of their 134 windows. The rules were chosen on those runs.
+
+**They bought that with a weaker promise.** The manual says that a swing which either half sees is listed. Under the rules, a voting half that lied or erred could keep a healthy swing of its area out of the record, shrink a warning by a fifth, or give it a milder kind.
+We had reasoned that such an area is faulty, so that P6 does not speak of it. But the promise for pairs does, and a revision costs only bytes. `test_what_only_the_other_half_sees_is_listed_beside_any_other_notice` now holds that promise.
 
 ## Why the first version was later
 
@@ -100,6 +106,6 @@ We weighed giving every leader that beats a whole second, at all times. A leader
 
 - **etcd's leader is never placed by distance.** In the next run on separate machines, the middle site's coordinator led, and etcd's leader sat in the furthest site. The append took 70 ms, of which 56 were its two round trips of 28. With etcd's leader in either other site, they would take 24 at most. Each keeper could report its round trip to a majority, and the leader could hand over to one whose is clearly shorter. That was not built.
 - After a failover, the lead stays wherever it lands, which can cost 30 ms. Moving it back would be a change of the lead with no fault.
-- In that run, 2 of 27 windows were revised, before the rule for warnings. The lead did not change, but a follower tried to claim it twice, and lost only because a record landed first. That was not traced.
+- In that run, the lead did not change, but a follower tried to claim it twice, and lost only because a record landed first. That was not traced.
 - The last round waits for the slowest machine's areas, which reported after 180 ms where nine tenths had after 93.
 - A standby that rests still costs over half as much as its area, though not while a record is being made.

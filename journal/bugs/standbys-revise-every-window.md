@@ -6,6 +6,6 @@
 
 **Cause.** A primary and its standby learn their own ambient levels, and so differ on which healthy swings stand out. Each such difference was listed in a new version.
 
-**Fix.** If the half with the vote had every sample, and the record has a notice, such differences cause no revision. [The design's page](../who-waits-for-whom.md#why-windows-were-revised) has the options, the figures and the price.
+**What was tried.** Leaving such differences out ended most revisions, but broke the promise that a swing which either half sees is listed. It was taken out. [The design's page](../who-waits-for-whom.md#why-windows-were-revised) has the options and the figures.
 
-**Test.** `test_a_second_opinion_*` in `tests/protocol/test_pairs.py`.
+**Test.** `test_what_only_the_other_half_sees_*` in `tests/protocol/test_pairs.py` holds the promise.

@@ -394,46 +394,29 @@ def test_a_window_with_no_rounds_waits_for_a_standby_too():
 
 
 @pytest.mark.parametrize(
-    ("kind", "voter_has", "others_swing", "is_listed"),
+    ("spoken", "other"),
     [
-        ("oscillating", "every sample", True, False),
-        ("oscillating", "every sample", False, True),
-        ("oscillating", "a break", True, True),
-        ("oscillating", "an unwatched sensor", True, True),
-        ("poorly_damped", "every sample", True, True),
+        (None, {"kind": "oscillating"}),
+        (None, {"kind": "poorly_damped"}),
+        ({"kind": "oscillating"}, {"kind": "oscillating", "mhz": 47}),
+        ({"kind": "oscillating"}, {"kind": "sustained"}),
+        ({"kind": "poorly_damped"}, {"kind": "sustained"}),
+        ({"kind": "sustained"}, {"kind": "sustained", "mhz": 47}),
+        ({"kind": "sustained"}, {"kind": "growing"}),
+        ({"kind": "sustained", "hz": 0.5}, {"kind": "sustained"}),
     ],
 )
-def test_a_second_opinion_on_a_healthy_swing_causes_no_revision(
-    kind, voter_has, others_swing, is_listed
-):
+def test_what_only_the_other_half_sees_is_listed_beside_any_other_notice(spoken, other):
     cluster = settled()
     calm = Participant(LocalFit("quiet"))
-    own = {~4: swinging(kind=kind), 5: swinging(hz=0.5) if others_swing else calm}
-    own[4] = Participant(LocalFit("quiet", unwatched=int(voter_has == "an unwatched sensor")))
+    own = {4: swinging(**spoken) if spoken else calm, ~4: swinging(**other), 5: swinging(hz=0.5)}
     for half in 4, ~4:
-        cluster.areas[half].health = lambda: Health(sensors=3 + (voter_has == "a break"))
+        cluster.areas[half].health = lambda: Health(sensors=3)  # neither lacks a sample
     cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
     cluster.respondent = lambda half, end: own.get(half, calm)
-    wait(cluster, 10)
-    assert [len(each) for each in notices(cluster, since_s).values()][:4] == [is_listed] * 4
-    assert any(record.version > 1 for _, record in records(cluster, since_s)) == is_listed
-    assert (cluster.areas[~4].machine._owed.since() or inf) > since_s + 2
-
-
-@pytest.mark.parametrize(
-    ("spoken", "other", "is_listed"),
-    [
-        ({"kind": "poorly_damped"}, {"kind": "sustained", "mhz": 47}, False),
-        ({"kind": "poorly_damped"}, {"kind": "sustained", "mhz": 55}, True),
-        ({"kind": "oscillating"}, {"kind": "sustained"}, True),
-        ({"kind": "sustained"}, {"kind": "growing"}, True),
-        ({"kind": "sustained", "hz": 0.5}, {"kind": "sustained"}, True),
-    ],
-)
-def test_a_second_opinion_on_a_warning_revises_if_it_is_clearly_worse(spoken, other, is_listed):
-    cluster = settled()
-    usual, own = cluster.respondent, {4: swinging(**spoken), ~4: swinging(**other)}
-    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
-    cluster.respondent = lambda half, end: own.get(half) or usual(half, end)
-    wait(cluster, 6)
-    assert any(record.version > 1 for _, record in records(cluster, since_s)) == is_listed
+    wait(cluster, 12)
+    wanted = other["kind"], other.get("mhz", 40), [4]
+    listed = list(notices(cluster, since_s).values())[:4]
+    assert [wanted in [(n.kind, n.amplitude_mhz, n.areas) for n in ns] for ns in listed] == [
+        True
+    ] * 4

@@ -5,13 +5,11 @@ from collections.abc import Iterable, Mapping
 from itertools import compress, islice
 from typing import NamedTuple
 
-import numpy as np
-
 from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.config.halves import area_of, is_standby, standbys_in
 from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.estimator.model import GROWING, HZ, NOISE_SIZES, OSCILLATING, Swings, are_told
+from swingwatch.estimator.model import HZ, are_told
 from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size, has_swing
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.protocol.timing import REVISABLE_S
@@ -25,7 +23,6 @@ NOTICES_A_STEP = 100
 REPORTS_A_NOTICE = 100  # reading that many takes about as long
 THINNED_AT_ONCE = 8
 NOTABLY_LARGER = 1.1  # a swing at one half of a pair, than at the half whose report stood
-BY_CHANCE = 1.25  # the like for a warning's share of a swing, which a network judges
 
 # A half, and whether this is the report that closed the window. Late samples can give a second.
 Sender = tuple[int, bool]
@@ -43,7 +40,6 @@ class Heard:
         self.unanswered: dict[int, set[Sender]] = {}  # by end, like the next
         self._reports: dict[int, dict[Sender, bytes]] = {}
         self._unthinned: set[int] = set()
-        self._short: dict[int, set[int]] = {}  # by end, the halves whose samples had a break
         self._old_before_s = 0.0  # such windows can get no refit, so only their swings matter
         self._work = 0.0
 
@@ -65,17 +61,12 @@ class Heard:
             if not is_old:
                 self._unthinned.add(end)
 
-    def note_short(self, half: int, end: int) -> None:
-        """That half of a pair lacked a part of the window, from some of its sensors."""
-        self._short.setdefault(end, set()).add(half)
-
     def wanted_since_s(self, now_s: float) -> float:
         return now_s - HEARD_FOR_S
 
     def forget_old(self, recorded_end: int, now_s: float, *, leads: bool) -> None:
         """An outage makes no window old. Those that its end does are thinned a few at a time."""
         self._old_before_s = min(recorded_end, now_s) - REVISABLE_S
-        self._short = {e: own for e, own in self._short.items() if abs(now_s - e) < HEARD_FOR_S}
         aged = (end for end in sorted(self._unthinned) if end < self._old_before_s)
         for end in islice(aged, THINNED_AT_ONCE):
             self._unthinned.remove(end)
@@ -109,9 +100,7 @@ class Heard:
     def echoes(self, record: Record, senders: Iterable[Sender]) -> dict[Sender, Sender]:
         """Those reports that add nothing to the one that speaks for their pair, with that one.
 
-        Two halves see the same swings, but never at quite the same figures. Each has also learnt
-        its own ambient level, so they often differ by chance. That adds nothing if the half that
-        speaks had every sample, unless the record has no swing at all.
+        Two halves see the same swings, but never at quite the same figures.
         """
         reports = self._reports.get(record.window.end, {})
         of_pairs = [s for s in senders if s in reports and _is_of_a_pair(s, reports)]
@@ -122,14 +111,8 @@ class Heard:
             return {}
         self._work += len(others) / REPORTS_A_NOTICE
         rows = dict(enumerate(reports[sender] for both in others.items() for sender in both))
-        estimates = LocalEstimates.read(list(rows), rows)
-        swings, spoken = estimates.swings[::2].copy(), estimates.swings[1::2]
-        short = self._short.get(record.window.end, set())
-        had_all = np.array([s[0] != v[0] and v[0] not in short for s, v in others.items()])
-        had_all &= bool(record.notices)
-        had_all &= estimates.valid[1::2] & (estimates.unwatched[1::2] <= estimates.unwatched[::2])
-        swings[had_all] = _beyond_chance(swings[had_all], spoken[had_all])
-        return dict(compress(others.items(), are_told(swings, spoken, NOTABLY_LARGER)))
+        swings = LocalEstimates.read(list(rows), rows).swings
+        return dict(compress(others.items(), are_told(swings[::2], swings[1::2], NOTABLY_LARGER)))
 
     def may_confirm(self, record: Record) -> bool:
         """Whether the reports would confirm a swing that the record does not. It lists nothing."""
@@ -164,23 +147,6 @@ class Heard:
         areas = {*record.contributing, *record.silent, *(each.area for each in record.excluded)}
         reports = self._reports.get(record.window.end, {})
         return {sender: own for sender, own in reports.items() if area_of(sender[0]) in areas}
-
-
-def _beyond_chance(swings: Swings, spoken: Swings) -> Swings:
-    """What is left to tell of a second opinion on the same samples, for [pair, slot].
-
-    Its healthy swings go. Beside a warning of about its size, a steady one may have another kind.
-    """
-    left, warns = swings.copy(), (spoken["kind"] != OSCILLATING) & (spoken["hz"] > 0)
-    left["hz"][swings["kind"] == OSCILLATING] = 0
-    is_lesser = (swings["kind"] < GROWING) & warns.any(1, keepdims=True)
-    for size in NOISE_SIZES:
-        largest = np.fmax.reduce(spoken[size] * warns, axis=1, keepdims=True)
-        is_lesser &= ~(swings[size] > BY_CHANCE * largest)
-    left["kind"][is_lesser] = OSCILLATING
-    for size in NOISE_SIZES:
-        left[size][is_lesser] *= NOTABLY_LARGER / BY_CHANCE
-    return left
 
 
 def _is_of_a_pair(sender: Sender, reports: Mapping[Sender, bytes]) -> bool:

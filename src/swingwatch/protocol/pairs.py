@@ -9,8 +9,7 @@
    One of a shorter run of samples stands only once the wait for the speaker is over.
    If neither was in time for the last solve, the first gets longer, as its standby is no faster.
 4. All of a solve's targets go to the half whose report stood, and only its replies count.
-5. The swings of both halves are listed, whichever has the vote. If that one has every sample, what
-   the other sees differently by chance is left out (`heard.py`).
+5. The swings of both halves are listed, whichever has the vote (`heard.py`).
 
 A half that lies can take the vote, so its pair is then one of the hostile areas.
 """

@@ -289,8 +289,6 @@ class Roster:
         if not said.is_resting:
             presence.lag_s = max(now_s - said.end, timing.LAG_KEPT * presence.lag_s)
         if pair:
-            if (said.whole_sensors or 0) < max(said.health.sensors, 1):
-                self.heard.note_short(half, said.end)
             return self._review(area, said.end, now_s) or bool(self._duties)
         return self._count(half, said, now_s)
 

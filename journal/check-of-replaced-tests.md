@@ -31,3 +31,49 @@ A test that is wrong may be replaced only by one that is as strict, and someone 
 | The gateway's rig and the simulation, which run workers' jobs in their own process | They assert what they did before, but do not cover the workers' limits or what is sent to them. The tests with real workers must do that. |
 | `archive/test_export.py` and `test_remarks.py` | The same assertions, on a function that was renamed. |
 | The layers in `pyproject.toml` | Looser by one direction: `events` may import `estimator`, `phasor` and `net`. None of those may import `events`, so there is still no cycle. |
+
+## The changes that ended chance failures, and those for speed and crowds
+
+A model that wrote none of them read every change to an existing test from 0630d9b7 to edabb250, except for those of the gateway's stream. It also read the older changes in the last four rows. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| The clocks in `support/stalls.py` | Weaker in principle, since they also leave out the product's own long calls into C. No test measures such a call by them: those tests count steps or processor time. In a run of 147 tests about deadlines, crowds and costly areas, they hid at most 0.13 s of work at once, and 0.65 s in one test. A new test of a stall must use `real_time` or `perf_counter`. |
+| The waits for a restart and for new settings, now 150 s | The old 10 to 30 s were loose bounds on the manual's 2 s and 1 s. Restored: a test runs the supervisor in virtual time, and fails with a restart after 20 s or a look every 3 s. |
+| The gateway's rig, which now bears 30 s of silence | Its 5 s were the manual's. Restored: a stream must get the time for every 2 s of the cluster's clock, and that test fails without the heartbeat. |
+| The other longer waits | As strict in what they assert. They wait for a start or for data. The 4 s in which an EMS's points become invalid is still asserted by itself. |
+| `net/test_spare.py`, for a link that is full from the start | **Weaker, and so is the product.** At a constant loss of 15%, the old test demanded under 10 kB/s, and the rate now reaches 1.3 MB/s. Such a loss looks like the line's own (FL1). Where the loss grows with the rate, the backlog adds 26 kB/s to a full link of 1 MB/s. The old test is back at a loss of 20%, the least whole percentage at which it passes. |
+| Fairness in `net/test_porter.py` | As strict for one line. It left out a machine that stands in both lines, which a new case bounds at three handshakes. |
+| `Utility.versions` | As strict. It asks again only if a node gave no answer, and a wrong version still fails at once. |
+| The paused members in `ledger/test_centres.py` | As strict. Only the keepers' restarts are held off, and the reads must still wait for the second centre. |
+| The rig of `archive/test_long_links.py` | The counts of crossings are the same, and the resend after 5 s is the product's. The stores now first catch up with each other, so batches that come during that are not counted. |
+| FL6's test in that file | As strict, and it checks a large backlog too. It fails if a small backlog waits for the rebuild. |
+| `archive/test_limits.py` and `store/test_duties.py` | As strict. They now call `measure` themselves, but the test of a takeover's need still fails if the upkeep does not measure. |
+| The marks of NE4, NJ3 and OD1 | Stricter. The three old cases fail on 0630d9b7 and must now pass. The three new ones fail there too, so they show no new harm. |
+| The tests of QC8, QD2, QF3, QG4 to QG6, NR1, NX3 and NX4 | As strict or stricter, now without their marks. |
+| ND3's test, and the plain link to a store of 0.8.0 | They follow the product, which no longer falls back to one connection. The changelog has the step for such an upgrade. |
+| `live/test_audit.py` | It avoids a failure and does not fix it: an audit can fail while ledger members are still joining. No test shows that now. |
+| The other changes | They follow renamed functions, tighten a count, or wait for a state before the same assertion. The tolerance of `half_cycles` went from 1e-7 to 1e-6, with a new input of single precision. |
+| `estimator/ambient` and `estimator/certify`, since b56f6088 | Compared function by function, no test was lost in the move. Three marks became strict. |
+| The fall in `estimator/ambient/test_falls.py` | It follows a stricter rule: a range of 4 to 12% no longer ends a warning. That range is back in the test, with its new verdict. |
+| The scrub's pause in `archive/test_faults.py` | As strict. It demands the same hours to the same tolerance, less a fixed allowance of 1 s. |
+| `test_js45` in `nodes/test_splitter.py` | It demands the same nine frames, and now allows repeats, which the locker keeps on purpose. NJ7's test in `system/test_locker.py` demands that an area's next process gets exactly the bytes that were sent. |
+
+### Promises that the manual now gives more weakly than b56f6088 did
+
+The numbers are those of the list that was frozen at b56f6088.
+
+| No. | What changed |
+|---|---|
+| 21 | For a minute after a cut, a follower waits 1 or 2 s, where a takeover took 0.35 to 0.65 s. |
+| 311 | A backlog slows down only beyond about 19% of lost packets, where it did at 5%. The order of new samples, backlog and copies is no longer stated. |
+| 346 | With distant stores, a build before b56f6088 no longer upgrades one machine at a time. The changelog has the step, but `install.md` makes no exception. |
+| 70 | The goal for 400 areas is 3 cores, where it was 2. |
+| 127 | A fall alarms at once only if the mode was well damped in the last half hour. |
+| 199 | A new swing of 0.075 to 0.7 Hz waits for up to 16 s after a disturbance before it is `sustained`. |
+| 129 | An alarm also lapses when a far larger swing within 0.1 Hz hides it. |
+| 205 | An area that reports over four times the confirmed size is named in the confirmed alarm, and at first gets none of its own. |
+| 37, 193 | A replay can fail on a minute that is too full to sort, and waveforms can answer 422. |
+| 120 | Faulty areas can change their partners' parts of an ambient shape (QA3), and narrow an interval (NJ39). |
+| 11, 40, 49, 51, 55, 164, 204, 238, 248, 300 | New known issues admit exceptions: QA4, SI7, NJ46, NJ9, QA1 with QA5 and QA6, QB15, SI9, NJ34, NU6 and NJ33, in that order. |
+| 94, 158, 198, 225, 226, 234, 307, 310, 314 | The manual no longer states all of these. Examples are the standby's call within 0.6 s, which half has the vote, the 2.5 times ambient for a slow swing, and the 10,000 entries that wait for syslog. |

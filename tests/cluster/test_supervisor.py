@@ -4,12 +4,16 @@ import os
 import signal
 import subprocess
 import sys
+from itertools import pairwise
+from types import SimpleNamespace
 
 import psutil
 import pytest
 from support.waiting import is_gone, wait_until
 
 from swingwatch.cluster import logs
+from swingwatch.cluster import supervisor as supervising
+from swingwatch.cluster.local import create_local
 from swingwatch.cluster.presence import holder
 
 SCRIPT = """
@@ -92,6 +96,29 @@ def test_nothing_outlives_the_supervisor_even_a_stopped_node(tmp_path, start, ho
     assert supervisor.wait() == (-how if how == signal.SIGKILL else 0)
     wait_until(lambda: all(map(is_gone, nodes)))
     assert holder(tmp_path, "area-0") is None
+
+
+def test_a_node_restarts_after_2_s_and_settings_are_read_each_second(tmp_path, monkeypatch):
+    """In virtual time, since the tests with real processes wait far longer."""
+    now_s, starts_s, looks_s, deaths = 0.0, [], [], [("area-0", -signal.SIGKILL)]
+
+    def wait(until_s):
+        nonlocal now_s
+        now_s = max(now_s, until_s)
+
+    def reap():
+        return [deaths.pop()] if deaths and now_s >= 3 else []
+
+    config = create_local(tmp_path, 2, 1)
+    own = supervising.Supervisor(tmp_path, config, [config.named("area-0")])
+    monkeypatch.setattr(supervising, "time", SimpleNamespace(monotonic=lambda: now_s))
+    monkeypatch.setattr(supervising, "_wait_for_signal", wait)
+    monkeypatch.setattr(supervising, "saved_config", lambda _: str(now_s).encode())
+    own._follow_settings = lambda: looks_s.append(now_s)
+    own._fork, own._reap = lambda _: starts_s.append(now_s), reap
+    own._supervise(20, None)
+    assert starts_s == [0, 5]
+    assert max(later - earlier for earlier, later in pairwise([0, *looks_s, 20])) < 1
 
 
 def test_a_log_is_trimmed_under_its_writer(tmp_path):

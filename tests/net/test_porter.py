@@ -93,6 +93,15 @@ async def test_a_machine_that_dials_without_end_delays_another_by_one_handshake(
     assert "honest" in served[:2] and len(served) == 50 and dropped == ["liar"] * 31
 
 
+@pytest.mark.parametrize("others", [bytes(100), SERVICE.encode()])
+async def test_a_machine_that_stands_in_both_lines_delays_another_by_three_handshakes(
+    monkeypatch, others
+):
+    callers = [("liar", bytes(100)), ("liar", SERVICE.encode())] * 40 + [("honest", others)]
+    served, dropped = await in_order_of_service(monkeypatch, callers)
+    assert "honest" in served[:4] and len(served) == 50 and dropped == ["liar"] * 31
+
+
 async def test_a_caller_that_has_given_up_gets_no_handshake(monkeypatch):
     callers = [("gone", bytes(100)), ("waiting", bytes(100))]
     assert await in_order_of_service(monkeypatch, callers) == (["waiting"], ["gone"])

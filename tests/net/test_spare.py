@@ -133,6 +133,19 @@ def test_a_backlog_yields_on_a_link_that_new_samples_overfill(has_queue):
     assert on_lossy_link(0, 1, 1 + overflow, has_queue)[1] < overflow + 0.03
 
 
+@pytest.mark.parametrize(("loss", "yields"), [(0.01, False), (0.2, True)])
+def test_a_link_that_opens_behind_a_full_queue_yields_to_its_losses(loss, yields):
+    """After ten seconds in which the delay never changed. Under a fifth may be the line's own."""
+    pace, gauge = Pace(), QueueGauge()
+    for step in range(500):
+        gauge.note_delay(step * STEP_S, 0.2)
+        if step % 12 == 0:
+            gauge.note_packets(step * STEP_S, round(loss * 2 * step), 2 * step)
+        if pace.allows_spare(step * STEP_S, gauge, REPAIR):
+            pace.spend(20_000)
+    assert (pace.bytes_per_s < 10_000) == yields
+
+
 def test_a_brief_delay_now_and_then_does_not_keep_a_backlog_slow():
     pace = Pace()
     for step in range(200):

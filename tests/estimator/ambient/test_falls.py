@@ -39,6 +39,7 @@ def test_only_a_mode_that_fell_and_has_not_read_as_safe_keeps_a_warning():
     assert warns_last(FALLEN, held(), held())
     assert not warns_last(held(), held())
     assert not warns_last(FALLEN, held((5, 12)), held())
+    assert warns_last(FALLEN, held((4, 12)), held())
     assert warns_last(FALLEN, held((1.9, 17)), held())
     assert not warns_last(FALLEN, held(hz=0.8))
     assert not warns_last(FALLEN, held(reason="too_few_witnesses"))  # liars could set that range

@@ -64,6 +64,21 @@ async def test_a_client_that_is_ahead_of_a_lagging_gateway_gets_no_repeat(rig):
     assert ids(events) == [4, 5]
 
 
+async def test_a_stream_with_no_records_gets_the_time_every_2_s(rig):
+    """By the cluster's clock. The rig's client is more patient than the manual's 5 s."""
+
+    def told():
+        return sum(event.name == "time" for event in events)
+
+    await rig.start(0)
+    async with collected(read_stream(rig.session, rig.urls[0])) as events:
+        await subscribed(rig, 0)
+        await until(told)
+        for _ in range(5):
+            before, rig.now_s = told(), rig.now_s + 2
+            await until(lambda before=before: told() > before)
+
+
 async def test_a_gateway_that_starts_with_no_quorum_names_every_late_window(rig):
     rig.publish(count=2)
     last_end = rig.end

@@ -87,17 +87,25 @@ async def test_rg2_so_is_one_that_is_let_in_just_after_the_window_has_ended(rig)
 
 
 async def test_rg2_one_turn_of_the_loop_catches_up_only_a_few_clients(rig, monkeypatch):
-    turns, served = Turns(), []
+    """Their pages come all at once, since the ledger's own queue would space them out."""
+    turns, served, ready, together = Turns(), [], [], asyncio.Event()
+    send = stream._send_slice
+
+    async def send_together(*given):
+        ready.append(given)
+        await together.wait()
+        await send(*given)
+
+    monkeypatch.setattr(stream, "_send_slice", send_together)
     before_each_slice(monkeypatch, lambda client: served.append((turns.now, client)))
     rig.publish(count=20)
-    rig.links[0].cut = True  # so that they all begin together
     await rig.start(0)
     async with AsyncExitStack() as exits:
         exits.callback(asyncio.create_task(turns.count()).cancel)
         streams = (collected(read_stream(rig.session, rig.urls[0], 0)) for _ in range(20))
         clients = [await exits.enter_async_context(each) for each in streams]
-        await until(lambda: len(rig.gateways[0].feed.subscribers.all) == 20)
-        rig.links[0].cut = False
+        await until(lambda: len(ready) >= 20)
+        together.set()
         await until(lambda: all(any(each.id == 20 for each in events) for events in clients))
     assert max(Counter(turn for turn, _ in served).values()) <= 4
 

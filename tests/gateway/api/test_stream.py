@@ -113,30 +113,49 @@ async def test_a_client_that_does_not_read_is_dropped_and_delays_nobody(rig):
     clients = rig.gateways[0].feed.subscribers
     _, stalled = await asyncio.open_connection("127.0.0.1", rig.nodes[0].port)
     stalled.write(b"GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    (client,) = await until(lambda: list(clients.all))
     async with collected(read_stream(rig.session, rig.urls[0])) as events:
         await until(lambda: len(clients.all) == 2)
-        while not (clients.dropped or any(each.fell_behind.is_set() for each in clients.all)):
+        missed = 0
+        while missed < 10:  # which is well over the bound for one client
             entry = rig.publish(mode(shape=bytes(60_000)))
             await until(lambda: entry.sequence in ids(events))  # noqa: B023
             assert entry.sequence < 200
-        await until(lambda: len(clients.all) == 1)
-        assert clients.dropped == 1
+            if client in clients.all:
+                assert client.transport.get_write_buffer_size() < subscribers.MOST_UNSENT_BYTES
+            missed += client.fell_behind.is_set()
+        await until(lambda: client not in clients.all)
+        assert clients.dropped == len(clients.all) == 1
     stalled.close()
 
 
-async def test_stalled_readers_share_one_bound(monkeypatch):
-    monkeypatch.setattr(subscribers, "MOST_UNSENT_BYTES_IN_ALL", 100_000)
+def clients_with_unsent(*sizes):
     clients = subscribers.Subscribers()
     transports = [
         Mock(**{"is_closing.return_value": False, "get_write_buffer_size.return_value": size})
-        for size in (0, 60_000, 10_000, 70_000, 20_000)
+        for size in sizes
     ]
     clients.all = {
         subscribers.Subscriber(each, subscribers.Framing(False), None): None for each in transports
     }
-    clients.announce(b"event")
+    return clients, transports
+
+
+@pytest.mark.parametrize("write", ["announce", "beat"])
+async def test_stalled_readers_share_one_bound(monkeypatch, write):
+    monkeypatch.setattr(subscribers, "MOST_UNSENT_BYTES_IN_ALL", 100_000)
+    clients, transports = clients_with_unsent(0, 60_000, 10_000, 70_000, 20_000)
+    clients.publish(1, lambda _: [b"event"])
+    assert [each.write.called for each in transports] == [True, False, False, False, False]
+    getattr(clients, write)(b"event")
     assert [each.abort.called for each in transports] == [False, False, False, True, False]
     assert [each.write.called for each in transports] == [True, True, True, False, True]
+
+
+async def test_a_client_for_which_over_256_kib_wait_is_dropped_at_the_next_heartbeat():
+    clients, transports = clients_with_unsent(256 << 10, (256 << 10) + 1)
+    clients.beat(b"event")
+    assert [each.abort.called for each in transports] == [False, True] and clients.dropped == 1
 
 
 async def test_an_http_1_0_client_gets_no_chunks(rig):

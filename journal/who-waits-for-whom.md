@@ -12,7 +12,7 @@ They had three cores of a busy machine, so the counts say more than the times do
 
 **Two honest halves do not report the same swings.** Each learns its own ambient level, from the moment that it starts, and each follows the swings that it has already named. A small difference thus lasts.
 In 170 s of 24 pairs with no faulty report, 7% of the standbys' reports with a swing differed from their primary's by more than the tenth that was allowed. That share did not fall with time.
-Any such report made the leader list the window's swings again, and one new notice made a revision. With 1,000 pairs there is nearly always one. The standbys' reports also straddle the first turn, which gives a second revision.
+Any such report made the leader list the window's swings again, and one new notice made a revision. With 1,000 pairs there is nearly always one. The first such report also spent the window's first turn, so the others gave a second revision.
 
 | Option | Outcome |
 |---|---|
@@ -43,6 +43,36 @@ With both, the reports of three real runs could revise 1 of their 134 windows. T
 
 **They bought that with a weaker promise.** The manual says that a swing which either half sees is listed. Under the rules, a voting half that lied or erred could keep a healthy swing of its area out of the record, shrink a warning by a fifth, or give it a milder kind.
 We had reasoned that such an area is faulty, so that P6 does not speak of it. But the promise for pairs does, and a revision costs only bytes. `test_what_only_the_other_half_sees_is_listed_beside_any_other_notice` now holds that promise.
+
+### What is done in their place
+
+Resting standbys report from 1.0 to 1.5 s after a window's end, which is just after its first turn. That turn is usually unspent. While only their reports wait, the leader now keeps it until 1.6 s.
+No deadline moves, since their next turn is at 2.9 s. A report that came before the first turn, any other late report and a confirmation by more than f areas do not wait for them.
+
+We made the reports of 1,000 pairs offline, on the new seed 31, and played them through the protocol in virtual time. Each standby was up to 0.5 s late.
+
+| Of 21 windows | Before | Now |
+|---|---|---|
+| Windows that were revised | 13 | 13 |
+| Revisions | 20 | 14 |
+| A window's last revision, after its end | 1.1 to 2.9 s | 1.6 s |
+
+The price is that the first standby's news comes up to 0.6 s later. This was not run on separate machines.
+
+### Why the goal of one window in twenty is missed
+
+In those reports, 469 of the standbys' 12,240 differed from their primary's. The first versions lacked 82 of their swings.
+
+| What the first version lacked | Swings |
+|---|---|
+| A healthy swing that the primary did not report, where no notice was confirmed | 71 |
+| A healthy swing that was larger than its confirmed notice | 4 |
+| A warning of a graver kind than the primary's, or over a tenth larger | 4 |
+| A warning that the primary had too, in a report that differed on another swing | 3 |
+
+- **A confirmed notice cannot stand in for more than it does.** It already tells every healthy swing up to its size. A warning needs its area's own claim, which P6 promises. Warnings alone revised 5 of the 21 windows.
+- **Comparing swing by swing, and not report by report,** would spare the last row, and so 2 of the 13 windows. It would list less than the last release did, and was not built.
+- **No cheap cause makes the halves differ.** They differ where a swing is near the threshold, as a ringdown fades or the frequency dips after a disturbance. Their levels then decide, and those depend on every sample since each began. Halves that began within 0.1 s of each other differed in 1.8% of their windows, and those that began 2 to 3 s apart in 7.8%. They would have to share their levels, and then a faulty half could blind the other.
 
 ## Why the first version was later
 
@@ -104,6 +134,7 @@ We weighed giving every leader that beats a whole second, at all times. A leader
 
 ## What still stands in the way
 
+- With 1,000 pairs, [most windows are still revised once](#why-the-goal-of-one-window-in-twenty-is-missed) while the grid rings.
 - **etcd's leader is never placed by distance.** In the next run on separate machines, the middle site's coordinator led, and etcd's leader sat in the furthest site. The append took 70 ms, of which 56 were its two round trips of 28. With etcd's leader in either other site, they would take 24 at most. Each keeper could report its round trip to a majority, and the leader could hand over to one whose is clearly shorter. That was not built.
 - After a failover, the lead stays wherever it lands, which can cost 30 ms. Moving it back would be a change of the lead with no fault.
 - In that run, the lead did not change, but a follower tried to claim it twice, and lost only because a record landed first. That was not traced.

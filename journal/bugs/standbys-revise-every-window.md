@@ -8,4 +8,6 @@
 
 **What was tried.** Leaving such differences out ended most revisions, but broke the promise that a swing which either half sees is listed. It was taken out. [The design's page](../who-waits-for-whom.md#why-windows-were-revised) has the options and the figures.
 
-**Test.** `test_what_only_the_other_half_sees_*` in `tests/protocol/test_pairs.py` holds the promise.
+**Fix, in part.** The standbys' swings now share one revision. Most windows of a large cluster still get that one, which breaks no promise.
+
+**Tests.** In `tests/protocol/test_pairs.py`, `test_what_only_the_other_half_sees_*` holds the promise, and `test_the_swings_of_resting_standbys_share_one_revision` the fix.

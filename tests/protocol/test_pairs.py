@@ -420,3 +420,27 @@ def test_what_only_the_other_half_sees_is_listed_beside_any_other_notice(spoken,
     assert [wanted in [(n.kind, n.amplitude_mhz, n.areas) for n in ns] for ns in listed] == [
         True
     ] * 4
+
+
+def test_the_swings_of_resting_standbys_share_one_revision():
+    cluster = settled()
+    calm = Participant(LocalFit("quiet"))
+    own = {~4: swinging(), ~5: swinging(hz=0.5), ~6: swinging(hz=1.2)}
+    slow_down(cluster, ~5, 0.25)
+    slow_down(cluster, ~6, 0.5)
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
+    cluster.respondent = lambda half, end: own.get(half, calm)
+    wait(cluster, 13)
+    revisions = [(at_s, r) for at_s, r in records(cluster, since_s) if r.version > 1]
+    assert [(r.version, len(r.notices)) for _, r in revisions[:5]] == [(2, 3)] * 5
+    assert max(at_s - r.window.end for at_s, r in revisions) < 1.8
+
+
+def test_a_primarys_late_swing_does_not_wait_for_the_standbys():
+    cluster = settled()
+    slow_down(cluster, 4, 1.05)
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 3.5)
+    report_a_swing(cluster, {4})
+    wait(cluster, 8)
+    revisions = [(at_s, r) for at_s, r in records(cluster, since_s) if r.version > 1]
+    assert len(revisions) >= 3 and max(at_s - r.window.end for at_s, r in revisions) < 1.3

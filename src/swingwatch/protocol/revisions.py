@@ -19,7 +19,7 @@ from math import inf
 from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S, HEARD_FOR_S
-from swingwatch.config.halves import area_of, standbys_in
+from swingwatch.config.halves import area_of, is_standby, standbys_in
 from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol.heard import Sender
 from swingwatch.protocol.roster import Roster
@@ -30,6 +30,9 @@ from swingwatch.record import Record
 # that are 10 s late, and the last two for areas that were cut off. The last leaves a minute in
 # which the reports are still kept, for a failover or an election.
 TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1, HEARD_FOR_S - 63.1)
+# Resting standbys report just after the first turn. An unspent one is kept until all are heard, or
+# the first of them would spend it, and the rest would need another version.
+STANDBYS_HEARD_S = 1.6
 LONGEST_WAIT_S = 45  # for a turn. A swing that would wait longer is listed in the next record too
 MAX_REFITS = 2  # and as many spare versions
 MAX_UNWRITTEN = 4  # one append must hold them, however many notices liars add
@@ -56,6 +59,7 @@ class _Late:
     confirms: bool = False  # True if the reports that are still waiting would confirm a swing.
     check_at_s: float = -inf
     in_vain_at_s: float = -inf  # When a costly check last added nothing to the record.
+    was_checked: bool = False  # True once the reports that came before the first turn are taken.
     may_hurry: bool = True  # False once a check that was made early has added nothing.
 
 
@@ -123,6 +127,7 @@ class Revisions:
         heard, record = self._roster.heard, self._standing[end]
         offered = heard.take_unanswered(end)
         before, late.waiting = late.waiting, late.waiting | offered
+        was_checked, late.was_checked = late.was_checked, True
         if record is None:
             self._answer(end, late.waiting, is_written=False)
             return late.waiting.clear()
@@ -136,6 +141,8 @@ class Revisions:
         if not late.waiting:
             return None
         turn_at_s = max(_turn_at_s(record), _turn_after_s(end, late.in_vain_at_s))
+        if was_checked and all(is_standby(half) and not first for half, first in late.waiting):
+            turn_at_s = max(turn_at_s, end + STANDBYS_HEARD_S)
         late.check_at_s, wait_s = min(now_s + CHECK_EVERY_S, turn_at_s), turn_at_s - now_s
         if wait_s > 0 and not late.waiting <= before:
             late.confirms = heard.may_confirm(record)

@@ -14,6 +14,7 @@
 A half that lies can take the vote, so its pair is then one of the hostile areas.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -132,6 +133,20 @@ class Pair:
         is_news = self._is_resting != was_resting and ~self._area in self._linked
         return Duty(self._is_resting) if is_news else None
 
+    def usual_report(self) -> tuple[int, int] | None:
+        """The end and the fewest usable sensors of a report by which the first half is sure to stay
+        the speaker, while its standby rests on. None unless both are level after a whole window."""
+        first, standby = self._linked.get(self._area), self._linked.get(~self._area)
+        if not (self._is_resting and first and standby and standby.said):
+            return None
+        end = max(standby.whole_sensors, default=None)
+        if end is None or end != first.last_end or end < self._called_end or standby.said.old_swing:
+            return None
+        is_whole = end - first.first_end >= WHOLE_S
+        if not is_whole or first.whole_sensors.get(end, -1) < standby.whole_sensors[end]:
+            return None
+        return end + STEP_S, standby.said.health.usable_sensors
+
     def to_ask(self) -> int:
         """For a revision or an ambient vote. The speaker may have failed just now."""
         return max(self._linked, key=lambda h: (self._linked[h].last_end, h == self.speaker))
@@ -156,3 +171,39 @@ class Pair:
         sound = {half for half, at_s in self._sound_at_s.items() if now_s - at_s < ABSENT_S}
         sound &= self._linked.keys()
         return name_of(~sound.pop()) if len(sound) == 1 else ""
+
+
+class Pairs:
+    """A window's solve waits while the reports are read, and the usual one changes nothing that the
+    solve needs of its pair. So the pair is told of it only when the pair is next looked up."""
+
+    def __init__(self, areas: Iterable[int]) -> None:
+        self._pairs = {area: Pair(area) for area in areas}
+        self.areas = self._pairs.keys()
+        self._usual: dict[int, tuple[int, int] | None] = {}
+        self._put_off: dict[int, tuple[WindowClosed, float]] = {}
+
+    def __getitem__(self, area: int) -> Pair:
+        pair = self._pairs[area]
+        if area in self._put_off:
+            pair.closed(area, *self._put_off.pop(area))
+        return pair
+
+    def expect(self, area: int) -> None:
+        """After every change to that pair."""
+        self._usual[area] = self[area].usual_report()
+
+    def put_off(self, half: int, said: WindowClosed, now_s: float) -> bool:
+        """True if this is the usual report, which stands."""
+        if not (usual := self._usual.get(half)) or not said.report or said.is_resting:
+            return False
+        end, usable_sensors = usual
+        if said.end != end or said.health.usable_sensors < usable_sensors or now_s - end > FRESH_S:
+            return False
+        self._usual[half], self._put_off[half] = None, (said, now_s)
+        return True
+
+    def forget_times(self) -> None:
+        for area in self.areas:
+            self[area].forget_times()
+        self._usual.clear()

@@ -16,7 +16,7 @@ from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
 from swingwatch.protocol.messages import ClusterTime, Duty, Health, Receipt, WindowClosed
 from swingwatch.protocol.owed import Receipts
-from swingwatch.protocol.pairs import Pair
+from swingwatch.protocol.pairs import Pair, Pairs
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.shared_pmus import SharedPmus
 from swingwatch.protocol.status import AreaStatus
@@ -108,7 +108,8 @@ class Roster:
         self.maps = SharedMaps({})
         self.halves: dict[int, LinkedArea] = {}  # every process that is linked
         self.linked: dict[int, LinkedArea] = {}  # by area, so a pair has only its speaker here
-        self._pairs = {area: Pair(area) for area in paired}
+        self._pairs = Pairs(paired)
+        self.paired: Set[int] = self._pairs.areas
         self._duties: list[tuple[int, Duty]] = []
         self._called_end, self._review_at_s = 0, inf
         self.heard, self.receipts = Heard(), Receipts()
@@ -124,18 +125,14 @@ class Roster:
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
 
-    @property
-    def paired(self) -> Set[int]:
-        return self._pairs.keys()
-
     def link_up(self, half: int, now_s: float | None) -> None:
         self.halves[half] = self.linked[area := area_of(half)] = LinkedArea()
         if now_s is None:
             self._linked_untimed.add(area)
         else:
             self._hear(area, now_s)
-        if pair := self._pairs.get(area):
-            pair.link_up(half)
+        if area in self.paired:
+            self._pairs[area].link_up(half)
             self._review(area, None, now_s)
 
     def time_is_known(self, now_s: float) -> None:
@@ -146,8 +143,8 @@ class Roster:
     def link_down(self, half: int, now_s: float | None) -> None:
         self.halves.pop(half, None)
         self.linked.pop(area := area_of(half), None)
-        if pair := self._pairs.get(area):
-            pair.link_down(half)
+        if area in self.paired:
+            self._pairs[area].link_down(half)
             self._review(area, max(self._windows, default=None), now_s)
         if now_s is not None and area not in self.linked:
             for reports in self._windows.values():
@@ -161,6 +158,7 @@ class Roster:
             self.linked[area] = self.halves[pair.speaker]
         if duty := pair.new_duty(now_s):
             self._duties.append((~area, duty))
+        self._pairs.expect(area)
         if end is None or now_s is None or area in self.reports_of(end, now_s).by_area:
             return False
         standing = pair.standing(end, now_s)
@@ -172,7 +170,7 @@ class Roster:
         Some area is always last. Its standby would be no sooner, and would take another's core.
         """
         end = latest_end(now_s + EARLY_S)
-        if not self._pairs or end == self._called_end:
+        if not self.paired or end == self._called_end:
             return self._review_at_s
         latest_s = end + min(max(self._pace.patience_s, self._lag_s), BEHIND_S)
         quorum = self.reports_of(end, now_s).quorum
@@ -182,7 +180,7 @@ class Roster:
         if now_s is not None and now_s >= self.call_at_s(now_s):
             end, self._review_at_s = latest_end(now_s + EARLY_S), inf
             reports = self.reports_of(end, now_s)
-            overdue = self._pairs.keys() - reports.by_area.keys()
+            overdue = self.paired - reports.by_area.keys()
             if end != self._called_end:
                 self._called_end, self._review_at_s = end, now_s + STANDBY_WAIT_S[0]
                 for area in overdue:
@@ -198,12 +196,12 @@ class Roster:
 
     def to_ask(self) -> list[int]:
         """One half of each area."""
-        return [self._pairs[a].to_ask() if a in self._pairs else a for a in self.linked]
+        return [self._pairs[a].to_ask() if a in self.paired else a for a in self.linked]
 
     def to_both_halves(self, receipts: dict[int, Receipt]) -> list[tuple[int, Receipt]]:
         """Each half answers for its own reports, but an old swing may be either's."""
         old = {
-            a: own.old_swing for a, own in receipts.items() if own.old_swing and a in self._pairs
+            a: own.old_swing for a, own in receipts.items() if own.old_swing and a in self.paired
         }
         return [*receipts.items(), *((~area, Receipt([], swing)) for area, swing in old.items())]
 
@@ -276,9 +274,12 @@ class Roster:
             if said.is_behind:
                 presence.behind_at_s, self._behind_at_s = now_s, max(now_s, self._behind_at_s)
         presence.is_out_of_step = now_s is None or not -DEADLINE_S < said.end - now_s < 1
-        is_current, pair = not (said.end % STEP_S or presence.is_out_of_step), self._pairs.get(area)
-        if pair and is_current and now_s is not None:
-            pair.closed(half, said, now_s)
+        is_current, is_usual = not (said.end % STEP_S or presence.is_out_of_step), False
+        if (is_paired := area in self.paired) and is_current and now_s is not None:
+            is_usual = self._pairs.put_off(half, said, now_s)
+            if not is_usual:
+                self._pairs[area].closed(half, said, now_s)
+        pair = self._pairs[area] if is_paired and not is_usual else None
         self.receipts.heard(area, said.old_swing or (pair.old_swing() if pair else None))
         if now_s is None:
             return False
@@ -288,9 +289,12 @@ class Roster:
         self._hear(area, now_s)
         if not said.is_resting:
             presence.lag_s = max(now_s - said.end, timing.LAG_KEPT * presence.lag_s)
-        if pair:
+        if not is_paired:
+            return self._count(half, said, now_s)
+        if not is_usual:
             return self._review(area, said.end, now_s) or bool(self._duties)
-        return self._count(half, said, now_s)
+        is_first = area not in self.reports_of(said.end, now_s).by_area
+        return (is_first and self._count(half, said, now_s)) or bool(self._duties)
 
     def _count(self, half: int, said: WindowClosed, now_s: float) -> bool:
         presence, area = self.halves[half], area_of(half)
@@ -367,8 +371,7 @@ class Roster:
 
     def forget_times(self) -> None:
         """Cluster time has stepped, so every area must be told, and hand over again."""
-        for pair in self._pairs.values():
-            pair.forget_times()
+        self._pairs.forget_times()
         for presence in self.halves.values():
             presence.told_time_at_s = presence.behind_at_s = -inf
         for by_time in (self._windows, self._heard_at_s, self.late_by_end):
@@ -409,8 +412,8 @@ class Roster:
                 status.is_behind = presence.behind_at_s >= now_s - BEHIND_SHOWN_S
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
-            if pair := self._pairs.get(status.area):
-                self._add_other_half(status, pair, now_s)
+            if status.area in self.paired:
+                self._add_other_half(status, self._pairs[status.area], now_s)
             status.problems = status.problems + strays.get(status.area, [])
         return statuses
 

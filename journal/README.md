@@ -228,6 +228,7 @@ The leader and the stores:
 
 - [The leader's time](leaders-time.md)
 - [Fewer steps in the leader's count](fewer-steps-in-a-count.md)
+- [The usual report of a pair](the-usual-report.md)
 - [The leader's cost: tables for machines, and turns in the rounds](tables-and-turns.md)
 - [Two round trips, and a leader for 4,000 areas](two-trips.md)
 - [Rounds that the leader works out by itself](foreseen-rounds.md)

@@ -61,7 +61,7 @@ The replays above give the same records in b56f6088 and now, except for those wi
 - **The profile is flat, and the code is cold.** In a sampled profile of the rounds, no line has 1 ms. One count took 5.6 ms when it was repeated at once, and 11 in a sampled replay.
 - **After the last report,** a profile gives about 5 parts in 20 to the first half of the count, 3.5 to the faint candidates, 3 to the notices, 3 to the consensus, 1 to the source and 1.5 to the check of the samples' time. That check reads every area's clocks again. It guards against a paused machine, so it was left alone.
 - **A row of a table costs about 4 µs to make, and its reply 9 to read.** A window has over 500.
-- **A standby more than doubles the cost of its area's report,** from 16 to 36 µs without the socket. The pair's speaker is chosen anew for each message, from objects that have left the cache.
+- **A standby more than doubles the cost of its area's report,** from 16 to 36 µs without the socket. The pair's speaker is chosen anew for each message, from objects that have left the cache. [That was later put off](the-usual-report.md).
 
 A third would take the roster and the tracks as arrays, or a second core for the notices.
 

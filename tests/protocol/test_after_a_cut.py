@@ -1,6 +1,7 @@
 """A cut and its heal change the lead once at most (FL2, NJ2)."""
 
 import pytest
+from support.known import xfail_always
 
 from bench.protocol import faults
 from bench.protocol.trial import AREAS, warmed_up
@@ -8,7 +9,7 @@ from swingwatch.cluster.local import lay_out
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.protocol.messages import HandedOver
 from swingwatch.protocol.pairs import WHOLE_S
-from swingwatch.protocol.timing import HEALING_S, latest_end
+from swingwatch.protocol.timing import HEALING_S, LAST_APPEND_S, latest_end
 
 
 def wait(cluster, seconds):
@@ -53,6 +54,20 @@ def test_one_that_is_back_still_takes_over_from_a_dead_leader(after_s, most_s):
     assert delay_s(cluster, end) < most_s
 
 
+@pytest.mark.parametrize("noticed", [True, False])
+def test_a_leader_that_dies_with_over_f_areas_just_after_a_cut_costs_no_estimate(noticed):
+    cluster = warmed_up(seed=1)
+    cut_off(cluster, followers(cluster), 10)
+    end = latest_end(cluster.network.now_s + 16)
+    cluster.network.run_until(end - 0.5)
+    for process in (cluster.leader(), *(cluster.areas[area] for area in range(3))):
+        cluster.kill(process, noticed)
+    wait(cluster, 6)
+    first = next(each for _, each in cluster.ledger.written if each.slot.end == end)
+    assert first.record().status == "estimate"
+    assert delay_s(cluster, end) < LAST_APPEND_S
+
+
 def test_a_leader_that_beats_may_be_slow_just_after_another_was_cut_off():
     cluster = warmed_up(seed=1)
     leader, epoch = cluster.leader().name, cluster.ledger.head.epoch
@@ -61,6 +76,23 @@ def test_a_leader_that_beats_may_be_slow_just_after_another_was_cut_off():
     cluster.network.lags_s |= {(area.name, leader): 0.6 for area in cluster.areas.values()}
     wait(cluster, 10)
     assert cluster.ledger.head.epoch == epoch
+
+
+@pytest.mark.parametrize(
+    "late_s",
+    [0.5, pytest.param(0.9, marks=xfail_always(reason="QI1: the follower waits too long"))],
+)
+def test_a_leader_that_is_cut_off_from_late_areas_is_replaced(late_s):
+    config = lay_out(AREAS, "127.0.0", 0)
+    config.estimator.sample_wait_s = 1.2  # as real areas lengthen it by themselves
+    cluster = warmed_up(seed=1, config=config)
+    for area in cluster.areas.values():
+        area.stamps_error_s = -late_s
+    wait(cluster, 8)
+    leader, areas = cluster.leader().name, [area.name for area in cluster.areas.values()]
+    faults._cut(cluster, leader, areas, 30, (1, -1))
+    wait(cluster, 10)
+    assert cluster.leader().name != leader
 
 
 def test_the_lead_does_not_follow_whoever_the_areas_reach_first():

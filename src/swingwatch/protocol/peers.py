@@ -96,6 +96,9 @@ class Peers:
         """Then its silence shows nothing, as their link may still be down or losing packets."""
         return now_s - self._back_at_s.get(self.leader, -inf) < HEALING_S
 
+    def has_heard_leader_since_cut(self) -> bool:
+        return self._heard_at_s.get(self.leader, -inf) >= self.back_at_s()
+
     def is_healing(self, now_s: float) -> bool:
         """After a cut or a takeover, the leader has links that end or begin, and late reports."""
         taken_over_at_s = self._takeovers_s[1] if self._takeovers_s[0] > -inf else -inf

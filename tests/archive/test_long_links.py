@@ -106,6 +106,41 @@ async def test_an_erased_store_refills_from_its_neighbour(rig, crossed):
     assert not crossed
 
 
+async def test_a_store_stays_caught_up_however_many_new_batches_a_turn_lists(rig, monkeypatch):
+    async def copy_and_note(repairer, peer, *arguments):
+        is_caught_up.append(peer.node.name in repairer.caught_up_with)
+        return await copy(repairer, peer, *arguments)
+
+    copy, is_caught_up = Repairer._copy, []
+    monkeypatch.setattr("swingwatch.archive.store.repair.CAUGHT_UP_S", 3600)
+    monkeypatch.setattr("swingwatch.archive.store.server.Store._tail", two_names_a_listing)
+    monkeypatch.setattr(Repairer, "_copy", copy_and_note)
+    await rig.store_three_copies(0, 20)
+    await eventually(lambda: len(is_caught_up) >= 20)
+    assert all(is_caught_up)
+
+
+def two_names_a_listing(store, request):
+    with store.disk.samples.using(request.slot) as file:
+        rows = file.names_after(request.after, request.until, 2)
+    reached = rows[-1][0] if len(rows) == 2 else request.until
+    return messages.Tailed([name for _, name in rows], reached)
+
+
+async def test_a_store_whose_repair_is_stuck_soon_says_that_it_is_behind(rig, monkeypatch):
+    async def hang(repairer, peer):
+        stuck.append(peer)
+        await asyncio.Event().wait()
+
+    stuck, repairers = [], [store.repairer for store in rig.stores.values()]
+    copied = [(peer, peer.copied) for each in repairers for peer in each._peers.all]
+    monkeypatch.setattr("swingwatch.archive.store.repair.CAUGHT_UP_S", 2)
+    await eventually(lambda: all(peer.copied is not before for peer, before in copied))
+    monkeypatch.setattr(Repairer, "_copy_samples", hang)
+    await eventually(lambda: len(stuck) == len(copied))
+    await eventually(lambda: not any(each.caught_up_with for each in repairers))
+
+
 @pytest.mark.parametrize("rests", [False, True])
 async def test_a_standby_waits_for_frames_that_are_on_their_way(rig, monkeypatch, rests):
     async def copy_nothing(*_):

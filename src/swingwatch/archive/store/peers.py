@@ -30,6 +30,8 @@ class Peer:
     latest: Polled | None = None
     # Its tips as of the poll before last: anything newer may be on its way from the area anyway.
     settled: Polled | None = None
+    latest_s: float = -math.inf  # when each of those two was asked for
+    settled_s: float = -math.inf
     merged_into: str = ""  # our own incarnation that has had its promises up to `latest`
     complete_in: str = ""  # and the one that has had all of them
     vouched_in: str = ""  # and the one that has had them while the peer was current
@@ -147,6 +149,7 @@ class StorePeers:
             poll = PeerPoll("", 0)
             if last and peer.merged_into == ours:
                 poll = PeerPoll(last.incarnation, last.last_change)
+            asked_s = time.monotonic()
             reply = await self.links.ask(peer.node.name, poll)
             if not isinstance(reply, Polled):
                 peer.settled = None
@@ -156,6 +159,7 @@ class StorePeers:
                 peer.writing_s = time.monotonic()
             is_recent = peer.settled and not peer.is_unsaved  # or `last` is from before a cut
             peer.heard_s, peer.settled = time.monotonic(), (is_recent and last) or reply
+            peer.settled_s = asked_s if peer.settled is reply else peer.latest_s
             self._disk.clock.hear(peer.node.machine, reply.clock_s)
             try:
                 self._disk.note_restore(reply.restored_ms)
@@ -168,7 +172,7 @@ class StorePeers:
                 peer.is_unsaved = True
             else:
                 peer.is_unsaved, reply.promises = False, []
-                peer.latest, peer.merged_into = reply, ours
+                peer.latest, peer.latest_s, peer.merged_into = reply, asked_s, ours
                 if reply.more_promises:
                     continue
                 peer.complete_in = ours

@@ -40,6 +40,9 @@ FAR_NAMES, MOST_FAR_NAMES, FAR_FETCH_S = 16, 1024, 1.0
 SHARED_FETCHES = 32  # at least, for what is left, if a neighbour may be fetching the next names
 FAR_SILENCE_S = 30.0  # on a full link, a piece of the answer comes only every few seconds
 ARRIVAL_S = 8.0  # by when an area's new batch has crossed a lossy link, and reached the neighbours
+# A store is caught up while it has all that another had this long ago. That allows for two turns
+# that each wait for arrivals, however many batches come in that time.
+CAUGHT_UP_S = 30.0
 
 
 class Repairer:
@@ -83,9 +86,10 @@ class Repairer:
         return peer.node.site != self._site
 
     async def _follow(self, peer: Peer) -> None:
+        loop, lapse = asyncio.get_running_loop(), None
         while True:
             name, was_unsaved, poll = peer.node.name, peer.is_unsaved, peer.settled
-            needs, started_s = self._needs(), time.monotonic()
+            needs, polled_s = self._needs(), peer.settled_s
             try:
                 await self._copy_holds(peer)
                 self._confirm_holds()
@@ -94,11 +98,12 @@ class Repairer:
                 log.log(logging.INFO if name in self.caught_up_with else logging.DEBUG, "%s", error)
                 done = False
             done &= needs == self._needs() and not (was_unsaved or peer.is_unsaved)
-            # After a long turn with a far store, much may have come since that poll.
-            done &= not self._is_far(peer) or time.monotonic() < started_s + 2 * ARRIVAL_S
             peer.copied = poll if done else None
-            if done:
+            if lapse:
+                lapse.cancel()
+            if done and (left_s := polled_s + CAUGHT_UP_S - time.monotonic()) > 0:
                 self.caught_up_with.add(name)
+                lapse = loop.call_later(left_s, self.caught_up_with.discard, name)
             else:
                 self.caught_up_with.discard(name)
             await asyncio.sleep(POLL_S / 2)
@@ -211,8 +216,6 @@ class Repairer:
             if self._disk.room_bytes <= 0:
                 return None
             tail = await self._ask(peer, messages.Tail(slot, reached, tip), messages.Tailed)
-            if tail.reached < tip:
-                self.caught_up_with.discard(peer.node.name)
             names = [name for name in tail.names if name.area in areas]
             if (skipped := await self._copy(peer, slot, names, is_last_chance, until_s)) is None:
                 return None
@@ -277,8 +280,6 @@ class Repairer:
                 yield batches
 
             while left and time.monotonic() < until_s:
-                if time.monotonic() > until_s - FAR_TURN_S + 2 * ARRIVAL_S:  # these are not new
-                    self.caught_up_with.discard(store)
                 most = len(left) // SHARED_FETCHES if has_neighbours else MOST_FAR_NAMES
                 count = min(max(FAR_NAMES, min(peer.names_a_fetch, most)), len(left))
                 if part := lacking([left.popleft() for _ in range(count)]):

@@ -32,7 +32,7 @@ These runs have standbys and a cut of 60 s. A store's load is given as a share o
 | With all, in a run beside the last | 100 | Two thirds busy | 70 s, and up to 71 halves spooled |
 | With all, and a cheaper store | 120 | Over two thirds busy (`--spinners 12`) | 65 s |
 
-Two smaller causes showed with large areas, and their mends were not measured by themselves. One brief delay made a sender's rate rise slowly for 10 s, so on a jittery link repair took 30 s to reach its speed. A delay that passes within 0.1 s now leaves the sender calm. And a store no longer counts as caught up at the end of a long turn with a far one.
+Two smaller causes showed with large areas, and their mends were not measured by themselves. One brief delay made a sender's rate rise slowly for 10 s, so on a jittery link repair took 30 s to reach its speed. A delay that passes within 0.1 s now leaves the sender calm. And a store no longer counts as caught up by an old poll ([QJ1](bugs/qj1-caught-up-flickers.md)).
 
 Our first guess was that the first cause was all. The second row shows that it gains nothing while the pace is at its floor. Our first mend of the second cause read the clock before it asked the kernel, so that a stall between the two still gave a delay that was too short.
 

@@ -270,6 +270,7 @@ The leader and the stores:
 
 - [A check of the gateway's crowds](check-of-the-gateways-crowds.md)
 - [A check of the faster stores](check-of-the-faster-stores.md)
+- [A check of the faster core](check-of-the-faster-core.md)
 - [A check of the first fixes after b56f6088](check-of-the-first-fixes.md)
 - [The check of release 0.9.0](check-of-0.9.0.md)
 - [The check of the speed work after 0.8.0](check-of-the-speed-work-after-0.8.0.md)

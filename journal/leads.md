@@ -119,6 +119,17 @@ Each was judged by a model that had not written it, at release 0.8.0. Only bugs 
 | Not a proof | RB2 |
 | The bound is right, but does not excuse what is left | JE1, JE4, JE6, JE42 |
 
+## From the checks of the faster cluster
+
+| Lead | What is known |
+|---|---|
+| The simulation reports a breach of P4 on seed 7100, with no faulty area. | f is 0 there, so the record is the honest estimate. Two standbys that had just restarted gave no vote, and the checker's own fit of their samples gives one. We did not trace which of the two is right. |
+| A leader that dies while it is still cut off from its followers may be replaced only after 4.65 s. | This is from reading the code. The followers must also lack over f areas. |
+| `audit` can fail while ledger members are still joining. | `Etcd.agreed` seems not to ask again a member that refused. The live test of audits waits past that time. |
+| A backlog may add to the overflow of a link that new samples already fill. | In a model, four senders added 4.5 to 8.1% of the link, and 1.5% with the former rule. It has not been tried on a real link. |
+| With `retention_s` under about 800, the survey may miss a period's flows. | This is from reading the code. |
+| `drill` reports 0% acknowledged with streams that are 1 s late, and a breach of P5 with `reorder`. | The stores have the samples in the first case. In the second, the frames were still on their way. |
+
 ## Fixes that are left to try
 
 A model that wrote none of the code read the file of each open bug of ranks 1 and 2. For these, nothing had been built against the part that is open, and no proof rules a fix out. Its suggestions are untried.

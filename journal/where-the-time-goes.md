@@ -228,8 +228,86 @@ No table above has standbys, and a control room needs them. One machine cannot h
 
 The smallest cluster for both has the 96 cores that 1,000 areas had before, and small machines for each service, the sensors and the clients.
 
+### The runs
+
+The cluster had 31 virtual machines. Each site had four of 8 cores for areas, and one of 2 cores each for a coordinator with its ledger member, a gateway and a store. The sites were 12, 28 and 40 ms apart, as round trips.
+The sensors and the clients had machines of their own, with no added delay. It was borrowed three times, for 103 core-hours in all: before the work, halfway through, and after it.
+
+**Each figure is from one run, and is rough.** The host took up to 38% of a machine's time, and the tunnels took a third of a core on a store's machine. b56f6088 and 486ab0ad ran in turn on the same machines, with the seed 9963 and 60 s each.
+They met different ringdowns, since those follow the time of day. Both answered every answerable mode (44 and 32), and none of their 70 and 56 published modes misled. Every record reached all 3,000 clients alike.
+
+**The slowest client typically has the record after 402 ms, where it took 524. The goal was 350, and the limit is about 130.** The p99 is 478 ms, where it was 584.
+
+| Phase | b56f6088: half, 90%, last | Now | The limit | Where the time goes now, up to the 90% | Why the last are last |
+|---|---|---|---|---|---|
+| The areas report | 54, 137, 254 | 35, 83, 143 | −14 | An area **waits for a core for 57 ms**, computes for 6.3, sends for 0.2, and is blocked for 0.4. | They wait 120 ms for a core. Two machines lost a fifth of their time to the host. |
+| The leader has read enough | 150 | 99 | 0 | It computes for 61 ms (90), waits 24 for its core, and 43 for the areas. | |
+| It opens the rounds | 287 | 120 | 1 | It computes for 16 ms (48), and waits 6 (59). | |
+| The verdict | 393 | 218 | 60 | **It computes for 62 ms** (71), waits 19 for its core, and 15 for replies. | |
+| The ledger has the record | 421 | 295 | 73 | **It waits 66 ms, where it waited 21.** By its processor time, etcd's leader sat in the furthest site. In the old run it sat beside the coordinator. | |
+| The clients have it | 477, 510, 524 | 344, 393, 402 | 130 | Each gateway writes 10 MB to its 1,000 clients in turn. | They are last in their gateway's turn. |
+
+Figures in brackets are b56f6088's. No machine waited for its disk for over 0.8% of the time.
+The limit adds these to the earlier one: 14 ms for the furthest reports, two rounds of 28, and a commit of 12. The record then needs 14 ms to the furthest gateway, and 10 MB at 240 MB/s take about 42. That rate is within those measured earlier, and was not measured again.
+
+| With no fault | b56f6088 | Now | Goal |
+|---|---|---|---|
+| Windows that were revised | 29 of 29 | 22 of 27 | 1 in 20 |
+| Revisions for each window | 2.0 | 0.9 | |
+| A store's core | 0.36 to 0.41 | 0.33 to 0.36 | 0.33 |
+
+Each change's own gain is on its page: [the areas](area-close.md), [the leader's count](fewer-steps-in-a-count.md) and [its intake](the-usual-report.md), [the waits and revisions](who-waits-for-whom.md), [the stores](stores-under-a-thousand-pairs.md), and [the gateways](stream-to-clients.md).
+
+### After a fault
+
+`bench phases probe` kept asking for a replay, the leader, the backlogs and `status --wait`. The figures are seconds from the fault's end until each stayed well. The first column is 0630d9b7, on other machines and the seed 9961.
+
+| | Before | Now | Goal |
+|---|---|---|---|
+| **A site and all clients are cut off for 60 s.** Every client is current | 123 | **16** | 10 |
+| A replay works | 62 | 1 | 10 |
+| No area has a backlog | Not within 148 | 78 | 120 |
+| `status --wait` passes | Not within 148 | 83 | It does |
+| Changes of the lead | 5 | 0 | 1 |
+| **All stores and a site's areas lose power for about 20 s.** Every client is current | 1 | 2 | 10 |
+| A replay works | 119 | 4 | 10 |
+| No area has a backlog | Not within 136 | 69 | 120 |
+| `status --wait` passes | Not within 136 | 70 | It does |
+| Changes of the lead | 0 | 0 | 1 |
+
+In the last run, all 183 windows around the faults reached every client alike. Of 220 answerable modes 219 were answered, and none of 386 misled. The samples were not compared with the sensors' in these runs.
+
+Halfway through, at 8086ac9a, the clients took 11 s. That code made almost no revisions, [at the price of a promise](who-waits-for-whom.md), so each client had about half as many records to fetch. Its backlog had not drained after 104 s, and [the later pacing](backlogs.md) mended that.
+
+### Without standbys
+
+**In one site, 1,000 areas showed no gain.** On the same machines, with 1,002 clients and the seed 9964, the slowest client typically took 233 ms with b56f6088 and 238 with 65287246. The goal was 125.
+An area computed for 5.7 ms at its close, where it took 6.3. But the leader computed for 114 ms, where it took 105, while the host took 4% of its machine in place of none. Replayed reports show [a quarter less](fewer-steps-in-a-count.md) after the last report, so one run cannot tell these apart.
+
+On one machine of 32 cores, `bench delay --duration 54 --seed 9972 --timeline` ran 400 areas in turn. The host was busy in the first two pairs of runs.
+
+| Three runs each | edabb250 | b56f6088 |
+|---|---|---|
+| Cores | 5.46, 5.62, 4.06 | 5.69, 5.99, 3.69 |
+| Median delay, ms | 223, 219, 130 | 278, 275, 131 |
+| p99, ms | 273, 275, 168 | 363, 367, 187 |
+| Seconds for which the host held the processors back | 166, 145, 1 | 266, 242, 4 |
+| Answerable modes right | 95 of 95 | 95 of 95 |
+
+**The one calm pair shows a p99 that is a tenth shorter, and no fewer cores.** The other two favour the new code, but the host held the old one back for longer. No mode misled.
+
+The fixes that came between b56f6088 and 0630d9b7 cost nothing that shows. On a calm host and the seed 9971, those took 4.05, 4.06 and 3.94 cores before, and 3.95, 4.04 and 3.90 after. The p99 was 225, 235 and 252 ms before, and 205, 241 and 227 after.
+
+### What stands in the way
+
+- **The areas' close, 97 ms over its limit.** Eleven areas share a core, at 6 ms each. The C loops are a fifth of that, and [the rest is spread evenly over rules in Python](area-close.md). Only fewer rules, or detecting before the last frame, would change it much.
+- **The leader's 139 ms of computing.** A report costs 70 µs, against a limit of 10, and [no part of the profile stands out](the-usual-report.md).
+- **etcd's leader is not placed by distance,** which cost 45 ms in the last run. That alone would nearly meet the goal of 350 ms, and it is the next thing to build.
+- **A pair's halves do not report the same swings,** and a swing that either sees must be listed. So most windows of a ringing grid are revised once, which also doubles what a crowd must fetch after a cut.
+
 ## Wrong guesses
 
+- We took the stores' collapse after a fault for slow accepting alone. Once that was mended, replays worked, but the backlog still did not drain.
 - We expected the areas to be the largest part, as they are on one machine. The leader's own computing is as large at 1,000 areas, and twice as large at 2,000.
 - We expected the last areas to be the largest. They are the ones on the slowest machines, except in the fleet.
 - The first tables went by one sensors' machine, whose clock ran ahead of the others by 2.5 ms a minute. That added up to 67 ms to the later runs, and showed only because no area reported early any more.

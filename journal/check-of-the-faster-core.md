@@ -13,7 +13,7 @@ All runs shared four cores of a machine with a load of 55 to 85, so their counts
 | Trial | Outcome |
 |---|---|
 | `bench simulation` on new seeds: six before the fix, and 6 with it | No breach. |
-| `drill upgrade` from b56f6088, with 40 areas | P1 to P5 were kept. One machine at a time lost 2 windows. **The drill failed,** since restarting nine machines at once lost 14, where it allows 10. The cores were starved, and the run was not repeated on idle ones. |
+| `drill upgrade` from b56f6088, with 40 areas | P1 to P5 were kept. One machine at a time lost 2 windows. **The drill failed,** since restarting nine machines at once lost 14, where it allows 10. The cores were starved, and [a later run on idle ones passed](where-the-time-goes.md#the-promises-afterwards). |
 | Three machines with 12 pairs went from b56f6088 to this code one at a time, and one went back. Meanwhile leaders were killed in mid-solve, a machine was killed, and voting halves were paused. | All 248 windows had a record within 4 s, with the same content at each gateway. Each release resumed a solve from the other's checkpoints. One window was `missed_deadline`, 20 s after the last machine's restart, which was not traced. |
 | The leader's own ledger member was paused for 12 s, and then stopped for 0.2 to 0.6 s again and again for 24 s. | No window was lost, the lead stayed, and the worst delay was 1.3 s. |
 | Ten pairs with three PMUs to a stream, latencies that rose by 0.35 s and fell back, reordered frames, and paused machines | All 59 answerable modes were answered. |

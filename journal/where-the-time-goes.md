@@ -296,7 +296,22 @@ On one machine of 32 cores, `bench delay --duration 54 --seed 9972 --timeline` r
 
 **The one calm pair shows a p99 that is a tenth shorter, and no fewer cores.** The other two favour the new code, but the host held the old one back for longer. No mode misled.
 
+So we ran it again, on 53cb4e72 with the seed 9973 and no timeline, and the host was calm throughout. **The p99 is three tenths shorter, and the cores are 6% fewer.** The goals of 120 ms and 3 cores are missed. No mode misled.
+
+| Three runs each | 53cb4e72 | b56f6088 |
+|---|---|---|
+| Cores | 3.88, 3.69, 3.81 | 4.18, 4.04, 3.99 |
+| Median delay, ms | 127, 125, 133 | 154, 153, 152 |
+| p99, ms | 162, 147, 169 | 232, 246, 196 |
+| Seconds for which the host held the processors back | 1, 1, 1 | 4, 2, 1 |
+| Answerable modes right | 29 of 33, and twice 27 of 30 | 25 of 27, and twice 27 of 30 |
+
 The fixes that came between b56f6088 and 0630d9b7 cost nothing that shows. On a calm host and the seed 9971, those took 4.05, 4.06 and 3.94 cores before, and 3.95, 4.04 and 3.90 after. The p99 was 225, 235 and 252 ms before, and 205, 241 and 227 after.
+
+### The promises afterwards
+
+The outside rig's plan `full` ran on 486ab0ad, with 40 areas, 80 faults and the seed 9975. It found breaches of promises 12, 20, 27, 28 and 140. b56f6088 breaks the same five, by the known bugs JS18, FC3, JE1, NJ5 and PC27.
+None of 1,069 published modes misled, and 109 of 119 answerable ones were answered. `drill upgrade` from b56f6088 passed on idle cores, and lost no window while one machine at a time changed over.
 
 ### What stands in the way
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from urllib.parse import urlsplit
 
 from msgspec import Struct, field
@@ -153,7 +154,15 @@ async def remove_identities(etcd: Etcd, sponsor: Node, node: Node, alive: Iterab
 async def add_learner(etcd: Etcd, sponsor: Node, node: Node) -> tuple[int, dict[str, str]]:
     """The new member's id, and every member's peer address."""
     request = {"peerURLs": [peer_url(node)], "isLearner": True}
-    added = await etcd.ask(sponsor, "cluster/member/add", request, Members)
+    add = partial(etcd.ask, sponsor, "cluster/member/add", request, Members)
+    try:
+        added = await add()
+    except Unavailable as error:
+        # etcd makes the id from the address and the second, and refuses one that was removed.
+        if "member not found" not in str(error):
+            raise
+        await asyncio.sleep(1)
+        added = await add()
     assert added.member is not None
     own_id = added.member.id
     return own_id, {
